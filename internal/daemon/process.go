@@ -6,6 +6,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -20,6 +21,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/logwriter"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/activity"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/scope"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
@@ -135,7 +137,9 @@ func runServer(ctx context.Context, file *config.File, role pki.Role, start func
 		select {
 		case <-ctx.Done():
 		case <-node.Done():
-			failure = node.Err()
+			if failure = node.Err(); errors.Is(failure, controlclient.ErrRegistrationExpired) {
+				break
+			}
 			// Handlers and Close may wait for the failed disk without end.
 			defer time.AfterFunc(failedCloseTimeout, func() {
 				p.logger.Error("exiting without closing the failed node", "error", failure)

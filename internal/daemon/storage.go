@@ -2,7 +2,9 @@ package daemon
 
 import (
 	"context"
+	"errors"
 
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/storage"
@@ -10,6 +12,16 @@ import (
 
 // RunStorage runs a storage node until ctx ends or the node fails.
 func RunStorage(ctx context.Context, file *config.File) error {
+	for {
+		if err := runStorageNode(ctx, file); !errors.Is(err, controlclient.ErrRegistrationExpired) {
+			return err
+		}
+	}
+}
+
+func runStorageNode(ctx context.Context, file *config.File) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	return runServer(ctx, file, pki.RoleStorage, func(p *process) (serverNode, error) {
 		if err := p.persistRevocations(ctx); err != nil {
 			return nil, err

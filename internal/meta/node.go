@@ -142,6 +142,7 @@ func Start(options Options) (*Node, error) {
 	n.shards = shard.NewService(shard.Options{
 		Endpoint: options.Endpoint, Logger: options.Logger, Registerer: options.Registerer,
 		LeaseDuration: options.LeaseDuration, Placement: options.DirectoryPlacement, Router: shardRouter{n.client},
+		NeedsRecovery: n.needsRecovery,
 	})
 	server.SetScopeGuard(scope.NewMetadataGuard(n.shards.ReadProject, n.shards.ReadProjectID, n.checkSessionOwner))
 	n.backups = backup.NewService(backup.Options{

@@ -6,8 +6,15 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
+
+func (n *Node) needsRecovery(group ids.GroupID, term uint64) bool {
+	generation := multiraft.GetGeneration(term)
+	return generation > 0 && (n.client.Map() == nil || n.client.Map().Record().NeedsRecovery(uint32(group), generation))
+}
 
 func (n *Node) serveReplicaWait(
 	context.Context, *multiraftpb.DescribeWaitRequest,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/raftlog"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
@@ -34,6 +35,7 @@ func (e *environment) AppendLog(record *multiraftpb.LogRecord, switchesSegment b
 }
 
 func (host *Host) runLogWriter() {
+	hasTerm := false
 	for {
 		select {
 		case request := <-host.logAppends:
@@ -43,7 +45,9 @@ func (host *Host) runLogWriter() {
 				host.fail(err)
 				return
 			}
-			host.highWater.raiseMark(host.log.GetSequence())
+			if hasTerm = hasTerm || raftlog.HasTerm(request.record); hasTerm {
+				host.highWater.raiseMark(host.log.GetSequence())
+			}
 			host.appendLatency.addDuration(start, time.Since(start))
 			host.metrics.logAppendSeconds.Observe(time.Since(start).Seconds())
 			host.executor.submit(func() { host.node.CompleteLogAppend(usedBytes) })

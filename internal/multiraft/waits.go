@@ -10,6 +10,9 @@ import (
 // WaitStatus says for which other nodes a node's replicas wait.
 type WaitStatus = core.WaitStatus
 
+// GetGeneration returns the part of term that grows when a group continues without a lost disk.
+func GetGeneration(term uint64) uint64 { return core.GetGeneration(term) }
+
 // GetWaitStatus returns the waits as of the last tick. It does not block.
 func (host *Host) GetWaitStatus() WaitStatus { return *host.waitStatus.Load() }
 

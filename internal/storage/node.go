@@ -180,7 +180,10 @@ func (node *Node) run(ctx context.Context) error {
 	node.member.Store(member)
 	node.options.Logger.Info("storage node registered", "id", registration.NodeID())
 
+	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
 	workers.Go(func() { node.store.Run(ctx) })
 	workers.Go(func() { node.announceDiskChanges(ctx, registration) })
 	workers.Go(func() { member.peerProber.Run(ctx) })
@@ -196,8 +199,12 @@ func (node *Node) run(ctx context.Context) error {
 			Registerer: node.options.Registerer,
 		})
 	})
-	workers.Wait()
-	return nil
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-registration.Done():
+		return controlclient.ErrRegistrationExpired
+	}
 }
 
 func (node *Node) newMembership(registration *controlclient.Registration) *membership {

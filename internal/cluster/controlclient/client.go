@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
@@ -48,6 +49,9 @@ type Options struct {
 // concurrent use. It has no goroutine: a Session or a Registration keeps
 // the map current.
 type Client struct {
+	// registeredMap is the map that RegisterStorage received, or nil.
+	registeredMap atomic.Pointer[controlpb.ClusterMap]
+
 	seedAddresses      []string
 	listKnownAddresses func() []string
 	endpoint           *rpc.Endpoint
@@ -119,6 +123,11 @@ func (c *Client) ApplyMap(update *controlpb.ClusterMap) error {
 	next, err := cmp.Or(current, new(placement.Map)).Apply(update)
 	if err != nil {
 		return err
+	}
+	if registered := c.registeredMap.Load(); registered != nil &&
+		registered.RecoveryVersion != next.Record().RecoveryVersion {
+		// The id of this storage node may belong to another node in that map.
+		return fserr.New(fserr.Unavailable, "this storage node registered before the last recovery")
 	}
 	c.endpoint.BindCluster(next.Record().GetBootstrapID())
 	if next != current {

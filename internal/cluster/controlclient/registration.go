@@ -2,6 +2,7 @@ package controlclient
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -10,6 +11,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
+
+// ErrRegistrationExpired means that a storage node must discard its id, map and GC cycle, and start again.
+var ErrRegistrationExpired = errors.New("metadata disks were declared lost after the storage node registered")
 
 // Registration is a storage node's membership of the cluster. It sends
 // heartbeats, keeps the client's map current and learns of GC cycles. It is
@@ -49,6 +53,7 @@ func (c *Client) RegisterStorage(
 	if err != nil {
 		return nil, err
 	}
+	c.registeredMap.Store(response.Map)
 	registration := &Registration{
 		client:      c,
 		nodeID:      ids.NodeID(response.NodeId),
@@ -94,6 +99,9 @@ func (r *Registration) SendReport() {
 	}
 }
 
+// Done returns a channel that closes after Close, or when the registration expires.
+func (r *Registration) Done() <-chan struct{} { return r.done }
+
 // Close stops the heartbeats.
 func (r *Registration) Close() {
 	r.cancel()
@@ -105,7 +113,13 @@ func (r *Registration) runHeartbeats(ctx context.Context) {
 	for ctx.Err() == nil {
 		pollCtx, cancel := context.WithCancel(ctx)
 		r.cancelPoll.Store(&cancel)
-		r.client.pauseAfterFailure(pollCtx, "send a heartbeat", r.sendHeartbeat(pollCtx))
+		err := r.sendHeartbeat(pollCtx)
+		if fserr.Is(err, fserr.SessionExpired) {
+			r.client.logger.Warn("the storage node starts again", "error", err)
+			cancel()
+			return
+		}
+		r.client.pauseAfterFailure(pollCtx, "send a heartbeat", err)
 		cancel()
 	}
 }
@@ -117,6 +131,7 @@ func (r *Registration) sendHeartbeat(ctx context.Context) error {
 		NodeId:          uint32(r.nodeID),
 		Address:         r.request.Address,
 		Incarnation:     r.incarnation,
+		RecoveryVersion: r.client.registeredMap.Load().GetRecoveryVersion(),
 		Report:          report,
 		KnownMapVersion: r.client.getMapVersion(),
 		KnownCycleEpoch: r.cycle.Load().GetEpoch(),

@@ -41,16 +41,7 @@ func (l *leader) adoptCluster(
 	}
 	request.Map.RevokedNames = mergeNames(request.Map.RevokedNames, l.getMap().RevokedNames)
 	floor := computeAdoptionFloor(request, time.Now())
-	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		end := &namespacepb.EndSessionsRequest{Group: uint32(shard), EndedBelow: floor}
-		if _, err := l.shards.EndSessions(ctx, end); err != nil {
-			return err
-		}
-		// A scope outlives the lost cluster, whose inode numbers are reused.
-		advance := &namespacepb.AdvanceEpochRequest{Group: uint32(shard), Epoch: floor, InodeCounterFloor: floor}
-		_, err := leaderclient.Call(ctx, l.shards.client.Router(), shard, namespacepb.AdvanceEpoch, advance)
-		return err
-	})
+	err := l.shards.raiseCounters(ctx, floor, 0)
 	if err == nil {
 		_, err = l.propose(ctx, &controlpb.Command{
 			Operation: &controlpb.Command_AdoptCluster{
@@ -59,6 +50,22 @@ func (l *leader) adoptCluster(
 		})
 	}
 	return &controlpb.AdoptClusterResponse{}, err
+}
+
+// raiseCounters raises the epoch and the project generation of every shard to floor, and its inode
+// counters to inodeCounterFloor. It ends the sessions below floor.
+func (c *shardClient) raiseCounters(ctx context.Context, floor, inodeCounterFloor uint64) error {
+	return c.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		// A scope outlives the lost cluster, whose inode numbers a restore reuses.
+		advance := &namespacepb.AdvanceEpochRequest{
+			Group: uint32(shard), Epoch: floor, ProjectGeneration: floor, InodeCounterFloor: inodeCounterFloor,
+		}
+		if _, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.AdvanceEpoch, advance); err != nil {
+			return err
+		}
+		_, err := c.EndSessions(ctx, &namespacepb.EndSessionsRequest{Group: uint32(shard), EndedBelow: floor})
+		return err
+	})
 }
 
 // computeAdoptionFloor returns the value at which the counters of a restored cluster
@@ -74,11 +81,16 @@ func computeAdoptionFloor(request *controlpb.AdoptClusterRequest, now time.Time)
 func buildAdoptedMap(current *controlpb.ClusterMap, adoption *controlpb.Adoption) *controlpb.ClusterMap {
 	adopted := adoption.Map.CloneVT()
 	adopted.ReplacedClusterId, adopted.ClusterFormat = current.ClusterId, current.ClusterFormat
-	adopted.Version, adopted.RepairVersion, adopted.BaseVersion = adoption.Floor, adoption.Floor, 0
 	adopted.Metadata = current.Metadata.CloneVT()
-	adopted.Metadata.ChangedVersion = adoption.Floor
-	for _, node := range adopted.StorageNodes {
-		node.ChangedVersion = adoption.Floor
-	}
+	raiseMapVersion(adopted, adoption.Floor)
 	return adopted
+}
+
+// raiseMapVersion gives clusterMap the version floor, in which all its parts count as changed.
+func raiseMapVersion(clusterMap *controlpb.ClusterMap, floor uint64) {
+	clusterMap.Version, clusterMap.RepairVersion, clusterMap.BaseVersion = floor, floor, 0
+	clusterMap.Metadata.ChangedVersion = floor
+	for _, node := range clusterMap.StorageNodes {
+		node.ChangedVersion = floor
+	}
 }

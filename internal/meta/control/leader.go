@@ -94,6 +94,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		l.runQuotaCleanup,
 		l.runBalancer,
 		l.runUpgrade,
+		l.runRecoveries,
 	} {
 		loops.Go(loop)
 	}
@@ -145,7 +146,7 @@ func (l *leader) confirmLeadership(ctx context.Context) error {
 // Its sessions, inode numbers and version numbers may since have been reused.
 func (l *leader) checkIncarnation(ctx context.Context, incarnation string) error {
 	if incarnation == l.getMap().GetIncarnation() {
-		return nil
+		return l.checkRecovered()
 	}
 	if err := l.confirmLeadership(ctx); err != nil {
 		return err

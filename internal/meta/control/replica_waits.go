@@ -10,6 +10,10 @@ import (
 )
 
 func (l *leader) checkReplicaWaits(p *problemList, current health) {
+	if groups := l.listUnrecoveredGroups(current); len(groups) > 0 {
+		p.addError(fmt.Sprintf("groups %v have not recovered from the declared loss of a disk", groups),
+			"wait; the recovery needs a leader in every group")
+	}
 	var conflicting []string
 	for _, node := range current.clusterMap.GetMetadata().GetNodes() {
 		heartbeat, isRecent := l.nodes.getMetadataReport(node.Id, l.getElapsed())

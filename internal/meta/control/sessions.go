@@ -72,6 +72,10 @@ func (l *leader) renewSession(
 		if err := l.confirmLeadership(ctx); err != nil {
 			return nil, err
 		}
+		if request.SessionId < l.getMap().GetRecoveryVersion() {
+			// The process may cache file versions whose numbers will be reused.
+			return nil, fserr.New(fserr.Conflict, "metadata disks were declared lost; restart this process")
+		}
 		return nil, fserr.New(fserr.SessionExpired, "session %d has ended", id)
 	}
 	l.sessions.recordRenewal(id, ids.Epoch(request.OldestEpoch), l.getElapsed())

@@ -132,6 +132,8 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 		return s.openSession(batch, operation.OpenSession)
 	case *controlpb.Command_AdoptCluster:
 		return s.adoptCluster(batch, operation.AdoptCluster)
+	case *controlpb.Command_CompleteRecovery:
+		return nil, s.raiseCounters(batch, buildRecoveredMap(next.clusterMap, operation.CompleteRecovery))
 	case *controlpb.Command_RecordNames:
 		return writeCertificates(batch, operation.RecordNames)
 	case *controlpb.Command_EndSessions:
@@ -194,17 +196,20 @@ func (s *state) adoptCluster(batch *pebble.Batch, adoption *controlpb.Adoption) 
 	if refusal := current.clusterMap.CheckUnused(); refusal != nil {
 		return refusal, nil
 	}
-	// The marks of the new cluster's earlier cycles would make every block garbage.
-	next := view{
-		clusterMap: buildAdoptedMap(current.clusterMap, adoption), epoch: ids.Epoch(adoption.Floor),
-		horizon: current.horizon,
-	}
-	s.lastSessionID, s.adoptionEpoch = ids.SessionID(adoption.Floor-1), adoption.Floor
+	return nil, s.raiseCounters(batch, buildAdoptedMap(current.clusterMap, adoption))
+}
+
+// raiseCounters installs clusterMap, deletes all sessions, and continues epochs and session ids at its version.
+func (s *state) raiseCounters(batch *pebble.Batch, clusterMap *controlpb.ClusterMap) error {
+	floor := clusterMap.Version
+	// The marks of earlier cycles describe other shard states, and could make live blocks garbage.
+	next := view{clusterMap: clusterMap, epoch: ids.Epoch(floor), horizon: s.view.Load().horizon}
+	s.lastSessionID, s.adoptionEpoch = ids.SessionID(floor-1), floor
 	clear(s.sessions)
 	clear(s.nonces)
 	s.observeMap(next.clusterMap)
 	s.view.Store(next)
-	return nil, errors.Join(
+	return errors.Join(
 		batch.DeleteRange(makeKey(sessionTag), makeKey(sessionTag+1), nil),
 		writeRecord(batch, makeKey(mapTag), next.clusterMap), s.writeCounters(batch),
 	)

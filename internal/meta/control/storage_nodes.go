@@ -34,6 +34,9 @@ func (l *leader) registerStorage(
 	if err := checkNewestFormat(l.getMap(), request.Name, request.NewestFormat); err != nil {
 		return nil, err
 	}
+	if err := l.checkRecovered(); err != nil {
+		return nil, err
+	}
 	if err := l.recoverRevocations(ctx, request); err != nil {
 		return nil, err
 	}
@@ -91,6 +94,9 @@ func (l *leader) receiveStorageHeartbeat(
 }
 
 func checkRegistration(clusterMap *controlpb.ClusterMap, request *controlpb.HeartbeatRequest) error {
+	if request.RecoveryVersion != clusterMap.GetRecoveryVersion() {
+		return fserr.New(fserr.SessionExpired, "storage node %d registered before the last recovery", request.NodeId)
+	}
 	if request.NodeId == 0 || int(request.NodeId) > len(clusterMap.GetStorageNodes()) {
 		return fserr.New(fserr.Invalid, "storage node %d is not registered", request.NodeId)
 	}

@@ -22,7 +22,7 @@ func (e *execution) reserveInode(slotNumber ids.Slot) (uint64, error) {
 	if len(slot.ReservedInodes) == maxReservedInodes {
 		slot.ReservedInodes = slices.Delete(slot.ReservedInodes, 0, 1)
 	}
-	slot.LastCounter++
+	slot.LastCounter = e.getNextCounter(slot)
 	number := uint64(ids.MakeInode(slotNumber, slot.LastCounter))
 	slot.ReservedInodes = append(slot.ReservedInodes, number)
 	return number, nil

@@ -58,7 +58,8 @@ func (e *execution) advanceEpoch(request *namespacepb.AdvanceEpochRequest) error
 		shard.Fence = max(shard.Fence, request.Fence)
 		shard.Epoch = max(shard.Epoch, request.Epoch, shard.Fence)
 		if e.isAtLeast(version.Format3) {
-			shard.ProjectGeneration = max(shard.ProjectGeneration, request.InodeCounterFloor)
+			shard.ProjectGeneration = max(shard.ProjectGeneration, request.ProjectGeneration)
+			shard.InodeCounterFloor = max(shard.InodeCounterFloor, request.InodeCounterFloor)
 		}
 	})
 }

@@ -84,12 +84,16 @@ func (e *execution) predictState(step *shardpb.Step, inode *shardpb.InodeRecord)
 	return state
 }
 
+func (e *execution) getNextCounter(slot *shardpb.SlotRecord) uint64 {
+	return max(slot.LastCounter, e.shard.InodeCounterFloor) + 1
+}
+
 func (e *execution) allocateInode(create *shardpb.CreateInode) (*shardpb.InodeRecord, error) {
 	slot, err := e.getSlotForUpdate(ids.Slot(create.Slot))
 	if err != nil {
 		return nil, err
 	}
-	slot.LastCounter++
+	slot.LastCounter = e.getNextCounter(slot)
 	number := ids.MakeInode(ids.Slot(create.Slot), slot.LastCounter)
 	if err := e.insertInode(number, create); err != nil {
 		return nil, err

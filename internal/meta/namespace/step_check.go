@@ -66,7 +66,7 @@ func (e *execution) checkCreateInode(create *shardpb.CreateInode) (*namespacepb.
 	if err != nil {
 		return nil, err
 	}
-	return &namespacepb.Attributes{Inode: uint64(ids.MakeInode(ids.Slot(create.Slot), slot.LastCounter+1))}, nil
+	return &namespacepb.Attributes{Inode: uint64(ids.MakeInode(ids.Slot(create.Slot), e.getNextCounter(slot)))}, nil
 }
 
 func (e *execution) checkReplaceEntry(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry) error {

@@ -126,7 +126,7 @@ func (l *leader) advanceEpoch(
 		return nil, err
 	}
 	shard := l.GetShardRecord()
-	return &namespacepb.AdvanceEpochResponse{Epoch: shard.GetEpoch(), Fence: shard.GetFence()}, nil
+	return &namespacepb.AdvanceEpochResponse{Epoch: shard.GetEpoch(), Fence: shard.GetFence(), Term: l.term}, nil
 }
 
 func (l *leader) reclaim(

@@ -48,6 +48,9 @@ type Router interface {
 type Options struct {
 	Endpoint *rpc.Endpoint
 	Router   Router
+	// NeedsRecovery, if not nil, reports whether a shard must wait in term until the control
+	// leader has raised its counters past those of lost commits. It must not block.
+	NeedsRecovery func(group ids.GroupID, term uint64) bool
 	// LeaseDuration is the length of short leases. 0 selects
 	// lease.DefaultDuration, and a negative value disables leases.
 	LeaseDuration time.Duration
@@ -120,8 +123,17 @@ func (s *Service) getReplica(group ids.GroupID) (*replica, error) {
 	return nil, fserr.New(fserr.NotLeader, "this node has no replica of shard %d", group)
 }
 
-// getLeader fails with the kind NotLeader unless this node leads the shard.
+// getLeader is getLeaderForRecovery, but fails with the kind Unavailable while the shard needs a recovery.
 func (s *Service) getLeader(group ids.GroupID) (*leader, error) {
+	l, err := s.getLeaderForRecovery(group)
+	if err == nil && s.options.NeedsRecovery != nil && s.options.NeedsRecovery(group, l.term) {
+		return nil, fserr.New(fserr.Unavailable, "shard %d waits for its recovery from a lost disk", group)
+	}
+	return l, err
+}
+
+// getLeaderForRecovery fails with the kind NotLeader unless this node leads the shard.
+func (s *Service) getLeaderForRecovery(group ids.GroupID) (*leader, error) {
 	r, err := s.getReplica(group)
 	if err != nil {
 		return nil, err

@@ -41,6 +41,11 @@ func (r *replica) conflictsWithCommitted(other logPosition) bool {
 	return other.term > r.log.base.term
 }
 
+// divergesFrom reports whether p has a higher index but a lower term than other. No log has both entries.
+func (p logPosition) divergesFrom(other logPosition) bool {
+	return p.term != 0 && p.index > other.index && p.term < other.term
+}
+
 // checkLeaderLog reports false if an append or a snapshot must be dropped, because its position or one of
 // entries conflicts with a committed entry. The leader has committed its log through commitIndex.
 func (r *replica) checkLeaderLog(message *multiraftpb.Message, entries []*multiraftpb.Entry, commitIndex uint64) bool {

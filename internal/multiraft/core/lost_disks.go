@@ -9,6 +9,19 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
+// generationTermCount is the number of terms per generation. It exceeds any Unix time in microseconds.
+const generationTermCount = 1 << 53
+
+// GetGeneration returns the high bits of term, which grow when a group continues without a disk that
+// may hold commits. Raft thus logs and replicates that event before any leader serves.
+func GetGeneration(term uint64) uint64 { return term / generationTermCount }
+
+// drawTermAfterLoss returns a term whose generation is above that of every surviving log.
+func (r *replica) drawTermAfterLoss(survey *voterSurvey) uint64 {
+	generation := GetGeneration(max(survey.newestLog.term, r.log.getLast().term)) + 1
+	return r.node.drawDistantTerm(max(survey.term, generation*generationTermCount))
+}
+
 // WaitStatus says for which other nodes a node's replicas wait. Its addresses are sorted.
 type WaitStatus struct {
 	// AwaitedAddresses must answer with their disks before a suspected replica votes.
@@ -48,7 +61,7 @@ func (node *Node) GetWaitStatus() (status WaitStatus) {
 			status.HasOldDirectory = status.HasOldDirectory || r.suspicion == suspectedOld
 		}
 		if r.leaderID == 0 && survey.hasLostMajority() {
-			status.ErasedAddresses = addAddresses(status.ErasedAddresses, survey.erased)
+			status.ErasedAddresses = addAddresses(status.ErasedAddresses, survey.listErased())
 		}
 		// A replica that was suspected from its start has not voted.
 		if !r.hasWitnesses && (r.suspicion == notSuspected || r.hasVotedUnwitnessed) {
@@ -68,7 +81,7 @@ func (node *Node) DeclareLost(addresses []string) (groups []ids.GroupID) {
 		var awaited []*multiraftpb.Replica
 		switch {
 		case survey.hasLostMajority():
-			awaited = survey.erased
+			awaited = survey.listErased()
 		case !r.hasWitnesses || r.suspicion != notSuspected:
 			awaited = survey.listAwaited(r.suspicion)
 		}
@@ -90,6 +103,15 @@ func (node *Node) DeclareLost(addresses []string) (groups []ids.GroupID) {
 	return groups
 }
 
+// listErased returns the peers whose declaration lets a group without a majority continue. If
+// all were declared before their nodes answered, the operator must repeat the declaration.
+func (s *voterSurvey) listErased() []*multiraftpb.Replica {
+	if len(s.erased) == 0 {
+		return s.lost
+	}
+	return s.erased
+}
+
 // hasNewestLog is true for one of the surviving voters.
 func (r *replica) hasNewestLog(survey *voterSurvey) bool {
 	return !slices.ContainsFunc(survey.positions, func(position *multiraftpb.ReplicaPosition) bool {
@@ -103,12 +125,12 @@ func (r *replica) hasNewestLog(survey *voterSurvey) bool {
 func (r *replica) removeLostVoters(survey *voterSurvey) {
 	// The log may end with the removal of this replica.
 	changes := [][]byte{encodeChange(raftpb.ConfChangeAddNode, r.id, []byte(r.node.options.Address))}
-	for _, id := range r.lostReplicaIDs {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(r.lostReplicaIDs))) {
 		changes = append(changes, encodeChange(raftpb.ConfChangeRemoveNode, id, nil))
 	}
 	last := r.log.getLast()
 	message := &multiraftpb.Message{
-		Type: int32(raftpb.MsgApp), From: r.lostReplicaIDs[0], To: r.id, Term: r.node.drawDistantTerm(survey.term),
+		Type: int32(raftpb.MsgApp), From: r.lostReplicaIDs[0], To: r.id, Term: r.drawTermAfterLoss(survey),
 		LogTerm: last.term, Index: last.index, Commit: last.index,
 	}
 	for _, change := range changes {

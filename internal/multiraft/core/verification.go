@@ -74,6 +74,9 @@ func (r *replica) tickVerification() {
 			r.logUpdate(nil, false)
 		}
 	}
+	if r.hasWitnesses && r.floor == nil && r.leaderID != 0 {
+		r.lostReplicaIDs = nil // A later wait needs its own declaration.
+	}
 	isProbeTick := r.node.tickCount%verificationTicks == 0
 	if !r.isVerified && isProbeTick {
 		r.announceToPeers()
@@ -106,10 +109,14 @@ func (r *replica) verify() {
 	case !survey.coversLoss(r.suspicion):
 	case !r.isVerified:
 		r.isVerified, r.isTrusted, r.floor = true, r.suspicion == suspectedOld, &survey.newestLog
-		r.hasWitnesses = len(survey.conflicting) == 0
+		r.hasWitnesses = len(survey.conflicting) == 0 && !r.hasVotedUnwitnessed
 		// A leader counts on the lost acknowledgements until its term ends, and
 		// a candidate of the next term may hold a lost vote.
-		r.enterTerm(survey.term + 2)
+		term := survey.term + 2
+		if len(survey.lost) > 0 && !survey.hasIntactWitnesses() {
+			term = r.drawTermAfterLoss(survey)
+		}
+		r.enterTerm(term)
 	case survey.newestLog.isBefore(*r.floor):
 		r.floor = &survey.newestLog
 	}
@@ -135,7 +142,8 @@ func (r *replica) verifyUnsuspected(survey *voterSurvey) {
 
 // drawDistantTerm returns a term above term and, unless the wall clock is wrong, above those of a lost history.
 func (node *Node) drawDistantTerm(term uint64) uint64 {
-	return max(term+2, node.options.StartTimeMicroseconds) + node.options.Random.Uint64N(maxTermJitter)
+	clockTerm := GetGeneration(term)*generationTermCount + node.options.StartTimeMicroseconds%generationTermCount
+	return max(term+2, clockTerm) + node.options.Random.Uint64N(maxTermJitter)
 }
 
 func (r *replica) probeVoters(survey *voterSurvey) {

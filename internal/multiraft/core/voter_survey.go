@@ -21,6 +21,10 @@ type voterSurvey struct {
 	conflicting []*multiraftpb.Replica
 	// answerCount is the number of peers whose node has answered.
 	answerCount int
+	// lost peers have no position, and were declared lost.
+	lost []*multiraftpb.Replica
+	// committed is the last committed entry of this replica.
+	committed logPosition
 
 	// term is the highest term, this replica's included.
 	term      uint64
@@ -54,7 +58,7 @@ func (r *replica) describePosition() *multiraftpb.ReplicaPosition {
 
 func (r *replica) surveyVoters() *voterSurvey {
 	newest, replies := r.describePosition(), r.node.boot.replies
-	survey := &voterSurvey{term: newest.Term}
+	survey := &voterSurvey{term: newest.Term, committed: getCommitted(newest)}
 	positions := map[uint64]*multiraftpb.ReplicaPosition{}
 	for _, address := range slices.Sorted(maps.Keys(replies)) {
 		for _, position := range r.node.getRecentReply(address).GetProbeReply().GetPositions() {
@@ -100,10 +104,11 @@ func (r *replica) addToSurvey(survey *voterSurvey, peer *multiraftpb.Replica, po
 		if survey.newestLog.isBefore(last) && slices.Contains(position.VoterIds, peer.Id) {
 			survey.newestLog = last
 		}
-		if r.conflictsWithCommitted(getCommitted(position)) {
+		if other := getCommitted(position); r.conflictsWithCommitted(other) || other.divergesFrom(survey.committed) {
 			survey.conflicting = append(survey.conflicting, peer)
 		}
 	case slices.Contains(r.lostReplicaIDs, peer.Id):
+		survey.lost = append(survey.lost, peer)
 	case hasAnswered:
 		survey.erased = append(survey.erased, peer)
 	default:
@@ -134,8 +139,11 @@ func (s *voterSurvey) intersectsMajorities(isWitness func(*multiraftpb.ReplicaPo
 // coversLoss reports whether newestLog has every commit that a suspected replica may have lost. Another
 // suspected replica is no witness, unless all peers have answered: only a minority can really be old.
 func (s *voterSurvey) coversLoss(level suspicion) bool {
-	return len(s.listAwaited(level)) == 0 ||
-		s.intersectsMajorities(func(position *multiraftpb.ReplicaPosition) bool { return !position.IsCopied })
+	return len(s.listAwaited(level)) == 0 || s.hasIntactWitnesses()
+}
+
+func (s *voterSurvey) hasIntactWitnesses() bool {
+	return s.intersectsMajorities(func(position *multiraftpb.ReplicaPosition) bool { return !position.IsCopied })
 }
 
 // listAwaited returns the peers whose log is missing. A power loss beside a lost disk needs no

@@ -6,6 +6,9 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // highWaterMarkBytes is the size of | start count (8) | sequence (8) | CRC-32C (4) |.
@@ -21,6 +24,12 @@ type HighWaterMark struct {
 func (state *State) IsBelow(mark HighWaterMark) bool {
 	startCount := state.Identity.GetStartCount()
 	return startCount < mark.StartCount || startCount == mark.StartCount && state.Sequence < mark.Sequence
+}
+
+// HasTerm reports whether record has a replica with a Raft term. A run raises the mark from its first such record
+// on. It has acknowledged nothing before, so a start with an empty directory does not outdate the intact one.
+func HasTerm(record *multiraftpb.LogRecord) bool {
+	return slices.ContainsFunc(record.Updates, func(update *multiraftpb.ReplicaUpdate) bool { return update.Term != 0 })
 }
 
 // ReadHighWaterMark returns the zero value if file is new or damaged.

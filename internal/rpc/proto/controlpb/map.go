@@ -92,7 +92,17 @@ func (x *ClusterMap) CopyHeader() *ClusterMap {
 		IsMetadataFull:    x.IsMetadataFull,
 		IsFreeingSpace:    x.IsFreeingSpace,
 		RevokedNames:      x.RevokedNames,
+		RecoveryVersion:   x.RecoveryVersion,
 	}
+}
+
+// NeedsRecovery reports whether a group whose Raft term has the given generation has
+// continued without a lost disk since the last recovery. x may be nil.
+func (x *ClusterMap) NeedsRecovery(groupID uint32, generation uint64) bool {
+	if recovered := x.GetMetadata().GetRecoveredGenerations(); int(groupID) < len(recovered) {
+		return generation > recovered[groupID]
+	}
+	return generation > 0
 }
 
 // RefusesWrites reports whether clients must fail writes with ENOSPC.
@@ -115,7 +125,10 @@ func (x *ClusterMap) ApplyDelta(delta *ClusterMap) (*ClusterMap, error) {
 	if result.Metadata = delta.Metadata; result.Metadata == nil {
 		result.Metadata = x.GetMetadata()
 	}
-	result.StorageNodes = slices.Clone(x.GetStorageNodes())
+	// A recovery changes every storage node, and x may have nodes that only lost commits added.
+	if delta.RecoveryVersion == x.GetRecoveryVersion() {
+		result.StorageNodes = slices.Clone(x.GetStorageNodes())
+	}
 	for _, node := range delta.StorageNodes {
 		switch count := len(result.StorageNodes); {
 		case int(node.Id) == count+1:

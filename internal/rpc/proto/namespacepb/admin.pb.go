@@ -122,8 +122,10 @@ type AdvanceEpochRequest struct {
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Fence uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Raises ShardRecord.project_generation, from format 3.
+	ProjectGeneration uint64 `protobuf:"varint,4,opt,name=project_generation,json=projectGeneration,proto3" json:"project_generation,omitempty"`
 	// Raises ShardRecord.inode_counter_floor, from format 3.
-	InodeCounterFloor uint64 `protobuf:"varint,4,opt,name=inode_counter_floor,json=inodeCounterFloor,proto3" json:"inode_counter_floor,omitempty"`
+	InodeCounterFloor uint64 `protobuf:"varint,5,opt,name=inode_counter_floor,json=inodeCounterFloor,proto3" json:"inode_counter_floor,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *AdvanceEpochRequest) GetEpoch() uint64 {
 func (x *AdvanceEpochRequest) GetFence() uint64 {
 	if x != nil {
 		return x.Fence
+	}
+	return 0
+}
+
+func (x *AdvanceEpochRequest) GetProjectGeneration() uint64 {
+	if x != nil {
+		return x.ProjectGeneration
 	}
 	return 0
 }
@@ -1195,12 +1204,13 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"\x12RaiseFormatRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\x15\n" +
-	"\x13RaiseFormatResponse\"\x87\x01\n" +
+	"\x13RaiseFormatResponse\"\xb6\x01\n" +
 	"\x13AdvanceEpochRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12.\n" +
-	"\x13inode_counter_floor\x18\x04 \x01(\x04R\x11inodeCounterFloor\"V\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12-\n" +
+	"\x12project_generation\x18\x04 \x01(\x04R\x11projectGeneration\x12.\n" +
+	"\x13inode_counter_floor\x18\x05 \x01(\x04R\x11inodeCounterFloor\"V\n" +
 	"\x14AdvanceEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x12\n" +

@@ -61,6 +61,7 @@ func (m *AdvanceEpochRequest) CloneVT() *AdvanceEpochRequest {
 	r.Group = m.Group
 	r.Epoch = m.Epoch
 	r.Fence = m.Fence
+	r.ProjectGeneration = m.ProjectGeneration
 	r.InodeCounterFloor = m.InodeCounterFloor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -470,6 +471,9 @@ func (this *AdvanceEpochRequest) EqualVT(that *AdvanceEpochRequest) bool {
 		return false
 	}
 	if this.Fence != that.Fence {
+		return false
+	}
+	if this.ProjectGeneration != that.ProjectGeneration {
 		return false
 	}
 	if this.InodeCounterFloor != that.InodeCounterFloor {
@@ -1041,6 +1045,11 @@ func (m *AdvanceEpochRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.InodeCounterFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeCounterFloor))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ProjectGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProjectGeneration))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -2027,6 +2036,9 @@ func (m *AdvanceEpochRequest) SizeVT() (n int) {
 	if m.Fence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fence))
 	}
+	if m.ProjectGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProjectGeneration))
+	}
 	if m.InodeCounterFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeCounterFloor))
 	}
@@ -2595,6 +2607,25 @@ func (m *AdvanceEpochRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProjectGeneration", wireType)
+			}
+			m.ProjectGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProjectGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InodeCounterFloor", wireType)
 			}

@@ -83,6 +83,8 @@ type host struct {
 	appendRecord     func() int64
 	drawLogLatency   func() time.Duration
 	isRoundScheduled bool
+	// hasTerm is true once a durable record of this run has a Raft term.
+	hasTerm bool
 }
 
 func (n *Node) start() {
@@ -202,7 +204,9 @@ func (h *host) AppendLog(record *multiraftpb.LogRecord, switchesSegment bool) {
 	}
 	h.process.After(h.drawLogLatency(), func() {
 		usedBytes := h.appendRecord()
-		h.highWaterMark = raftlog.HighWaterMark{StartCount: h.core.GetStartCount(), Sequence: h.log.GetSequence()}
+		if h.hasTerm = h.hasTerm || raftlog.HasTerm(record); h.hasTerm {
+			h.highWaterMark = raftlog.HighWaterMark{StartCount: h.core.GetStartCount(), Sequence: h.log.GetSequence()}
+		}
 		h.submitInput(func() { h.core.CompleteLogAppend(usedBytes) })
 	})
 }

@@ -1,0 +1,94 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// A group that continues without a lost disk may lack commits which other groups and running processes
+// know. It serves nothing until a recovery has raised all counters and ended all sessions, as a restore does.
+
+// checkRecovered fails while the control group's own counters may be below those of lost commits.
+func (l *leader) checkRecovered() error {
+	if l.getMap().NeedsRecovery(uint32(ids.ControlGroup), multiraft.GetGeneration(l.term)) {
+		return fserr.New(fserr.Unavailable, "the control group waits for its recovery from a lost disk")
+	}
+	return nil
+}
+
+func (l *leader) listUnrecoveredGroups(current health) (groups []int) {
+	for id, report := range current.groups {
+		term := report.GetTerm()
+		if ids.GroupID(id) == ids.ControlGroup {
+			term = l.term
+		}
+		if current.clusterMap.NeedsRecovery(uint32(id), multiraft.GetGeneration(term)) {
+			groups = append(groups, id)
+		}
+	}
+	return groups
+}
+
+func (l *leader) runRecoveries() {
+	for ctxtime.Sleep(l.ctx, tickInterval) {
+		if len(l.listUnrecoveredGroups(l.getHealth())) > 0 {
+			l.logFailure("recover from lost metadata disks", l.recoverCluster(l.ctx))
+		}
+	}
+}
+
+func (l *leader) recoverCluster(ctx context.Context) error {
+	// The inode counter floor and the last command need Format3.
+	if l.getMap().GetClusterVersion() < version.Format3 {
+		if err := l.raiseClusterVersion(version.Format3); err != nil {
+			return err
+		}
+	}
+	groupCount := 1 + l.shards.Count()
+	epochs, generations := make([]uint64, groupCount), make([]uint64, groupCount)
+	epochs[ids.ControlGroup], generations[ids.ControlGroup] = uint64(l.GetEpoch()), multiraft.GetGeneration(l.term)
+	// The generations are read first, so that a loss during the later steps causes another recovery.
+	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		request := &namespacepb.AdvanceEpochRequest{Group: uint32(shard)}
+		response, err := leaderclient.Call(ctx, l.shards.client.Router(), shard, namespacepb.AdvanceEpoch, request)
+		epochs[shard], generations[shard] = response.GetEpoch(), multiraft.GetGeneration(response.GetTerm())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// A shard may have lost the entry that raised its format.
+	if err := l.shards.raiseFormat(ctx, l.getMap().GetClusterVersion()); err != nil {
+		return err
+	}
+	floor := max(uint64(time.Now().UnixMilli()), max(slices.Max(epochs), l.getMap().GetVersion())+adoptionMargin)
+	if err := l.shards.raiseCounters(ctx, floor, floor); err != nil {
+		return err
+	}
+	_, err = l.propose(ctx, &controlpb.Command{
+		Operation: &controlpb.Command_CompleteRecovery{
+			CompleteRecovery: &controlpb.Recovery{Floor: floor, Generations: generations},
+		},
+	})
+	if err == nil {
+		l.logger.Warn("recovered from lost metadata disks; all clients must restart", "map_version", floor)
+	}
+	return err
+}
+
+func buildRecoveredMap(current *controlpb.ClusterMap, recovery *controlpb.Recovery) *controlpb.ClusterMap {
+	recovered := current.CloneVT()
+	recovered.RecoveryVersion, recovered.Metadata.RecoveredGenerations = recovery.Floor, recovery.Generations
+	raiseMapVersion(recovered, recovery.Floor)
+	return recovered
+}

@@ -1,0 +1,52 @@
+package raftcluster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+)
+
+func TestN6LongerLostHistoryStopsGCAfterItsNodeStops(t *testing.T) {
+	runSplitScript(t, func(s *majoritySplit) {
+		for group := range s.lastIndexes {
+			for range 20 {
+				s.commit(ids.GroupID(group))
+			}
+		}
+		s.createConflict(1)
+		s.witness.crash()
+		s.Sleep(10 * time.Second)
+		s.Requiref(s.damaged[0].host.core.GetWaitStatus().LacksWitnesses, "GC may delete the witness's blocks")
+		s.restartWithEmptyDisks(s.witness)
+	})
+}
+
+func TestN6DeclarationDoesNotEndALaterWait(t *testing.T) {
+	runSplitScript(t, func(s *majoritySplit) {
+		s.commitAndCrash(1)
+		startNodes(s.nodes[1:]...)
+		s.commit(0)
+		s.Requiref(len(s.declareLost(s.witness)) > 0, "no group waited for the witness")
+		s.Sleep(5 * time.Second)
+		s.restartWithEmptyDisks(s.lagging...)
+		s.restartWithEmptyDisks(s.witness)
+		s.Sleep(5 * time.Second)
+		s.requireNoLeader()
+		erased := s.damaged[0].host.core.GetWaitStatus().ErasedAddresses
+		s.Requiref(len(erased) == 1+len(s.lagging), "the erased addresses are %v", erased)
+		s.declareLost(s.nodes...)
+	})
+}
+
+func TestN6DeclarationOfStoppedNodesCanBeRepeated(t *testing.T) {
+	runSplitScript(t, func(s *majoritySplit) {
+		s.commitAndCrash(1)
+		s.witness.start()
+		s.Sleep(5 * time.Second)
+		s.declareLost(s.nodes[1:]...)
+		s.restartWithEmptyDisks(s.nodes[1:]...)
+		s.requireNoLeader()
+		s.Requiref(len(s.declareLost(s.nodes[1:]...)) > 0, "no group waited for the empty nodes")
+	})
+}
