@@ -115,3 +115,21 @@ func TestIntactDiskVotesAfterAStartWithAnEmptyDirectory(t *testing.T) {
 	f.startNodes(nodes[:2])
 	f.requireFiles("/before", 5)
 }
+
+// A paused mount validates its cache by version number before it learns that its session has ended.
+func TestDeclaredLossReusesNoVersionNumber(t *testing.T) {
+	f := startFixture(t, 3)
+	saveVersion := func(contents string) uint64 {
+		files := f.Connect(t)
+		require.NoError(t, files.WriteFile(t.Context(), "/file", []byte(contents), 0o644))
+		layout, err := files.Inspect(t.Context(), "/file")
+		require.NoError(t, err)
+		return layout.Version
+	}
+	saveVersion("kept")
+	f.requireHealthy()
+	require.NoError(t, f.KillNodes(f.getNode("meta0")))
+	lostVersion := saveVersion("lost")
+	f.continueFromFirstDisk()
+	require.Greater(t, saveVersion("later"), lostVersion)
+}

@@ -66,7 +66,8 @@ func (e *execution) commit(
 		return nil, err
 	}
 	inode.LastPage = pages.lastPage
-	inode.LastVersion++
+	// A client may still cache a version that only a lost disk held.
+	inode.LastVersion = max(inode.LastVersion, e.shard.InodeCounterFloor) + 1
 	e.markDirty(inode)
 	version := &shardpb.VersionRecord{
 		Number: inode.LastVersion, Size: edit.size, ExtendsFrom: inode.LastVersion, Root: root,
