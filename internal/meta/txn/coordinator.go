@@ -137,8 +137,8 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 			err = c.waitInRenameQueue(ctx)
 		case result.Blocker != nil:
 			err = c.waitOrYield(ctx, c.mutation.Transaction, result.Blocker, &c.backoff)
-		case c.linkedFile == 0 && c.mutation.Transaction == nil && findLinkedFile(result.MissingSteps) != 0:
-			err = c.waitInLinkQueue(ctx, findLinkedFile(result.MissingSteps))
+		case c.linkedFile == 0 && c.mutation.Transaction == nil && c.findLinkQueue(result.MissingSteps) != 0:
+			err = c.waitInLinkQueue(ctx, c.findLinkQueue(result.MissingSteps))
 		case c.canStage(result) && c.acquireStagingSlot():
 			return c.runStaged(ctx, result.MissingSteps, command)
 		case len(result.MissingSteps) > 0:
@@ -223,7 +223,10 @@ func (c *coordinator) newPrepareRequest(steps []*shardpb.Step) (*shardpb.Prepare
 
 // prepareSteps prepares those of steps that share a shard with the first.
 func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, expectsRefusal bool) error {
-	request, err := c.newPrepareRequest(steps)
+	request, err := c.newPrepareRequest(slices.Clone(steps))
+	if err == nil && !expectsRefusal {
+		expectsRefusal, err = c.predictTargetRefusal(ctx, request, steps)
+	}
 	if err != nil {
 		return err
 	}

@@ -9,9 +9,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
-// The record of a file lists the intents on its link count, so each read and write of it takes time in proportion
-// to them. Thousands of jobs may link one file at once. They queue at their coordinators, where they hold neither
-// an intent nor a call between shards.
+// The record of an inode lists the intents on its link count, so each read and write of it takes time in proportion
+// to them. Thousands of jobs may link one file, or move subdirectories out of one directory, at once. They queue at
+// their coordinators, where they hold neither an intent nor a call between shards.
 const (
 	// maxLinkChangesPerFile bounds the running transactions of one coordinator.
 	maxLinkChangesPerFile = 16
@@ -19,15 +19,28 @@ const (
 	maxLinkIntents = 256
 )
 
-// findLinkedFile returns the file whose link count one of steps changes, or 0.
+// findLinkedFile returns the file or directory whose link count one of steps changes, or 0.
 func findLinkedFile(steps []*shardpb.Step) ids.Inode {
 	for _, step := range steps {
-		switch step.Action.(type) {
+		switch action := step.Action.(type) {
 		case *shardpb.Step_AddLink, *shardpb.Step_RemoveLink:
 			return step.GetInode()
+		case *shardpb.Step_ReplaceEntry:
+			if replace := action.ReplaceEntry; replace.OldEntry.IsDirectory() != replace.NewEntry.IsDirectory() {
+				return step.GetInode()
+			}
 		}
 	}
 	return 0
+}
+
+// findLinkQueue returns the inode in whose queue a mutation with missingSteps waits, or 0.
+func (c *coordinator) findLinkQueue(missingSteps []*shardpb.Step) ids.Inode {
+	if slices.ContainsFunc(missingSteps, func(step *shardpb.Step) bool { return step.GetMoveDirectory() != nil }) {
+		// A staged move also leaves an intent on a source directory of this shard, whose step is not missing.
+		return ids.Inode(c.request.GetRename().GetSourceDirectory())
+	}
+	return findLinkedFile(missingSteps)
 }
 
 // waitInLinkQueue returns when the mutation is among the first maxLinkChangesPerFile for file.

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
@@ -152,4 +153,25 @@ func (c *coordinator) requestPrediction(
 		c.setSourceHint(source.OldEntry)
 	}
 	return predicted, nil
+}
+
+// predictTargetRefusal reports whether first prepares the source of a rename whose target directory, on a later shard
+// of steps, will refuse its removal. first would advance the mtime of the source directory, which no abort restores.
+func (c *coordinator) predictTargetRefusal(
+	ctx context.Context, first *shardpb.PrepareRequest, steps []*shardpb.Step,
+) (bool, error) {
+	index := slices.IndexFunc(steps, func(step *shardpb.Step) bool { return step.GetRemoveDirectory() != 0 })
+	if index < 0 || first.Steps[0].GetReplaceEntry() == nil || slices.Contains(first.Steps, steps[index]) {
+		return false, nil
+	}
+	query, err := c.newPrepareRequest([]*shardpb.Step{steps[index]})
+	if err != nil {
+		return false, err
+	}
+	query.Mode = shardpb.PrepareRequest_MODE_PREDICT
+	predicted, err := c.sendPrepare(ctx, query)
+	if err != nil {
+		return false, asUnavailable(err)
+	}
+	return len(predicted.Steps) > 0 && predicted.Steps[0].Failure != nil, nil
 }
