@@ -128,7 +128,9 @@ func (w *treeWalk) visitChildren(
 	if err := w.client.checkAccess(node.state, namespacepb.AccessExecute); err != nil {
 		return err
 	}
-	reader := &directoryReader{client: w.client, path: node.path, directory: node.state.GetInode()}
+	reader := &directoryReader{
+		client: w.client, path: node.path, directory: node.state.GetInode(), needsAllEntries: true,
+	}
 	return w.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		for !reader.isAtEnd {
 			children, err := reader.readPage(ctx, 0)

@@ -2,19 +2,15 @@ package transfer
 
 import (
 	"context"
-	"errors"
-	"io"
 	"io/fs"
 	"path"
 
 	"github.com/vulcan-fs/vulcan/client"
 )
 
-const listPageEntries = 1024
-
 // List visits the entries of the directory root in name order, or root itself
 // if it is not a directory. With isRecursive, a subdirectory's entries follow
-// it. Memory use does not grow with the size of a directory.
+// it. A directory's entries have each concurrent rename entirely or not at all.
 func List(
 	ctx context.Context, cluster *client.Client, root string, isRecursive bool, visit func(
 		path string, info fs.FileInfo,
@@ -40,26 +36,18 @@ func List(
 func listDirectory(
 	ctx context.Context, cluster *client.Client, directoryPath string, visit func(string, fs.FileInfo) error,
 ) error {
-	directory, err := cluster.Open(ctx, directoryPath)
+	entries, err := cluster.ReadDir(ctx, directoryPath)
 	if err != nil {
 		return err
 	}
-	defer directory.Close()
-	for {
-		entries, err := directory.ReadDir(listPageEntries)
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err == nil {
+			err = visit(path.Join(directoryPath, entry.Name()), info)
+		}
+		if err != nil {
 			return err
 		}
-		for _, entry := range entries {
-			info, err := entry.Info()
-			if err == nil {
-				err = visit(path.Join(directoryPath, entry.Name()), info)
-			}
-			if err != nil {
-				return err
-			}
-		}
 	}
+	return nil
 }
