@@ -164,7 +164,7 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 	if err != nil {
 		return nil, err
 	}
-	source, sourceDirectory, err := e.planRenameSource(rename, target)
+	source, sourceDirectory, err := e.planRenameSource(rename, directory.Attributes.GetVisibleInode(), target)
 	switch {
 	case err != nil:
 		return nil, err
@@ -229,7 +229,7 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 // step is prepared, the returned directory is nil. Without a hint, the step has
 // no old entry, and planning continues with unknownFile.
 func (e *execution) planRenameSource(
-	rename *namespacepb.Rename, target *namespacepb.Entry,
+	rename *namespacepb.Rename, newParent uint64, target *namespacepb.Entry,
 ) (source *namespacepb.Entry, directory *namespacepb.Attributes, err error) {
 	source = rename.SourceHint
 	if e.IsLocal(ids.Inode(rename.SourceDirectory)) {
@@ -244,6 +244,7 @@ func (e *execution) planRenameSource(
 	if rename.Exchange {
 		replace.NewEntry = target
 	}
+	replace.TransfersLink = e.isLinkTransfer(rename, newParent, source, target)
 	directory, err = e.addEntryStep(replace)
 	return cmp.Or(source, unknownFile), directory, err
 }
@@ -269,6 +270,7 @@ func (e *execution) planRenameDestination(
 	_, err := e.addEntryStep(&shardpb.ReplaceEntry{
 		Directory: rename.DestinationDirectory, Name: rename.DestinationName, OldEntry: target,
 		NewEntry: source, IsDeletion: isDeletion, SourceDirectory: sourceDirectory,
+		TransfersLink: e.isLinkTransfer(rename, newParent, source, target),
 	})
 	if err != nil || !isDeletion {
 		return err

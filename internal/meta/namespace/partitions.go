@@ -185,18 +185,29 @@ func (e *execution) countEntryChanges(directory *namespacepb.Attributes, delta i
 	}
 }
 
+// isLinkTransfer reports whether rename moves a subdirectory's link between two partitions of newParent. A stat
+// reads each partition at its own instant and could count half of that, so CombinePartitions omits both halves.
+func (e *execution) isLinkTransfer(
+	rename *namespacepb.Rename, newParent uint64, source, target *namespacepb.Entry,
+) bool {
+	return e.isAtLeast(version.Format3) && source.IsDirectory() != target.IsDirectory() &&
+		rename.SourceDirectory != rename.DestinationDirectory &&
+		cmp.Or(rename.SourcePartitionOf, rename.SourceDirectory) == newParent
+}
+
 // CombinePartitions returns the attributes of a split directory as users see them.
 func CombinePartitions(
 	directory *namespacepb.Attributes, partitions []*namespacepb.Attributes,
 ) *namespacepb.Attributes {
 	const emptyLinkCount = 2
 	combined, entryChangeNs := directory.CloneVT(), int64(0)
+	combined.LinkCount -= directory.TransferredLinkCount
 	for _, partition := range partitions {
 		if partition.GetLinkCount() == 0 {
 			combined.LinkCount = 0 // The directory was removed after it was read.
 			break
 		}
-		combined.LinkCount += partition.LinkCount - emptyLinkCount
+		combined.LinkCount += partition.LinkCount - emptyLinkCount - partition.TransferredLinkCount
 		combined.CtimeNs, entryChangeNs = max(combined.CtimeNs, partition.CtimeNs),
 			max(entryChangeNs, partition.MtimeNs)
 		combined.PartitionChangeCount += partition.ChangeCount

@@ -161,6 +161,9 @@ func (e *execution) finishReplaceEntry(
 	if err := e.finishLinkChange(directory, getLinkDelta(replace), intent, isCommitted); err != nil {
 		return err
 	}
+	if isCommitted && replace.TransfersLink {
+		directory.Attributes.TransferredLinkCount += uint32(getLinkDelta(replace))
+	}
 	e.logEntryChange(replace, intent, isCommitted)
 	entryKey, entry := e.makeEntryKey(getNumber(directory), replace.Name), replace.NewEntry
 	if !isCommitted {

@@ -1,0 +1,12 @@
+# `stat` of a split directory counted half of a rename
+
+- **Found by** an independent model that tested the fixes of the namespace.
+- **Symptom.** While two subdirectories were renamed within it, 283 of 5,258 calls gave a link count other than 4.
+- **Cause.** The count is a sum over partitions, and each is read at its own instant.
+- **Fix.** A partition also stores the net change by renames within its directory, and the sum omits it. That needs format 3.
+- **Rejected** by reasoning. Reading until two rounds agree never ends in a hot directory. Pausing all partitions lets a stream of `stat`
+  calls stall every `mkdir`.
+- **Cost.** One field per partition, and no further call.
+- **Remains.** The count can have an `rmdir` but not a `mkdir` that preceded it, or the reverse, if both ran during the `stat`. Renames into and
+  out of the directory count as those.
+- **Test.** `TestLinkCountOfSplitDirectoryHasWholeRenames`, which has the expected failure for the remainder
