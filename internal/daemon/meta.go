@@ -9,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
 	"github.com/vulcan-fs/vulcan/internal/meta"
 	"github.com/vulcan-fs/vulcan/internal/meta/audit"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
@@ -46,7 +47,7 @@ func RunMeta(ctx context.Context, file *config.File) error {
 			Registerer:         p.registry,
 			ShardCount:         int(file.Meta.ShardCount),
 			ReplicaCount:       int(file.Meta.ReplicaCount),
-			LeaseDuration:      convertOptionalDuration(file.Meta.LeaseDuration),
+			LeaseDuration:      min(convertOptionalDuration(file.Meta.LeaseDuration), lease.MaxDuration),
 			DirectoryPlacement: placement,
 			CacheBytes:         file.Meta.CacheSize.Bytes,
 			SessionTimeout:     file.Meta.SessionTimeout.Duration,

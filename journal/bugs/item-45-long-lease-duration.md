@@ -3,6 +3,8 @@
 - **Found by** a review of the journal.
 - **Symptom.** Above an eighth of `client.timeout`, a change that waits for a dead holder's lease gives `EIO`. The defaults are a sixtieth.
 - **Cause.** The leader must wait out the lease, and the client's timeout does not depend on the servers' setting.
-- **Not fixed.** No fix was built. Refusing such values would stop configurations that work with a longer `client.timeout`. The result is an
-  error, never a wrong answer.
-- **Test.** The expected failure `TestDeadHolderDelaysAChangeForLessThanTheClientTimeout`
+- **Fix.** A metadata node caps the duration at 6 s, so its longest lease ends 12 s before the default timeout. A shorter lease is always safe.
+- **Rejected.** Refusing larger values would stop nodes whose configuration works today.
+- **Cost.** More renewals where a larger value was set. Leases from before the upgrade are still waited out. A `client.timeout` that was
+  lowered below eight lease durations still ends the wait with `EIO`.
+- **Test.** `TestDeadHolderDelaysAChangeForLessThanTheClientTimeout`

@@ -31,6 +31,10 @@ import (
 // unless it meets a long lease.
 const DefaultDuration = time.Second
 
+// MaxDuration caps the configured duration. The longest lease, a shared one of release 0.3.0, lasts eight times as
+// long. A mutation must outlast that and an election within leaderclient.DefaultTimeout.
+const MaxDuration = 6 * time.Second
+
 // LongDurationFactor is the duration of a long lease over that of a short one.
 const LongDurationFactor = 7
 
