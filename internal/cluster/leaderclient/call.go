@@ -128,7 +128,7 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 				c.router.getNode(address).waitForRetryToken(ctx, c.deadline)
 			}
 		}
-		if err := c.waitBeforeRetry(ctx, retryIndex, pending); err != nil {
+		if err := c.waitBeforeRetry(ctx, &s, retryIndex, address == ""); err != nil {
 			return result[Response]{err: errors.Join(c.describeFailure(lastErr), err)}
 		}
 		if time.Now().After(c.deadline) || c.router.options.Pool.IsClosed() {
@@ -205,15 +205,27 @@ func (c *call[Request, Response]) chooseNextAddress(s *search, retryIndex int, e
 }
 
 // waitBeforeRetry sleeps for an exponential backoff with jitter, or for as long as a pending node counts as slow.
-func (c *call[Request, Response]) waitBeforeRetry(ctx context.Context, retryIndex int, pending []string) error {
+// If wasSkipped, an overdue call waits for its turn to probe instead of the backoff.
+func (c *call[Request, Response]) waitBeforeRetry(
+	ctx context.Context, s *search, retryIndex int, wasSkipped bool,
+) error {
 	// Under overload every call is overdue, and their polling would take the CPU time that the replies need.
-	for _, address := range pending {
-		if delay := max(c.router.getRemainingAnswerTime(address), c.router.getOverloadDelay(address)); delay > 0 {
-			ctxtime.Sleep(ctx, min(delay, time.Until(c.deadline)))
+	var overloadDelay time.Duration
+	for _, address := range s.pending {
+		overloadDelay = max(overloadDelay, c.router.getOverloadDelay(address))
+		if remaining := c.router.getRemainingAnswerTime(address); remaining > 0 {
+			ctxtime.Sleep(ctx, min(max(remaining, overloadDelay), time.Until(c.deadline)))
 			return ctx.Err()
 		}
 	}
-	if retryIndex < immediateRetryCount || ctx.Err() != nil {
+	if overloadDelay > 0 {
+		ctxtime.Sleep(ctx, min(overloadDelay, time.Until(c.deadline)))
+	}
+	hasTurn := wasSkipped && len(s.pending) > 0 && c.router.waitForProbeTurn(ctx, s, c.deadline)
+	if hasTurn && overloadDelay == 0 {
+		c.router.refreshReplicas()
+	}
+	if hasTurn || overloadDelay > 0 || retryIndex < immediateRetryCount || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	backoff := minBackoff << min(retryIndex-immediateRetryCount, 16)

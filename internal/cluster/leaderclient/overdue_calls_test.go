@@ -16,11 +16,17 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func TestOverdueCallsShareTheirPolling(t *testing.T) {
-	const callCount, maxChecksPerCall = 50, 20
+	// The second latency makes the node count as overloaded.
+	for _, latency := range []time.Duration{0, 60 * time.Millisecond} {
+		t.Run(latency.String(), func(t *testing.T) { requireSharedPolling(t, latency) })
+	}
+}
+
+func requireSharedPolling(t *testing.T, firstLatency time.Duration) {
+	const callCount, maxChecksPerCall = 500, 20
 	network := rpctest.NewNetwork(t)
 	node, address := network.NewEndpoint(pki.RoleMeta)
 	namespacepb.GetInode.Handle(node.Server,
@@ -39,12 +45,16 @@ func TestOverdueCallsShareTheirPolling(t *testing.T) {
 		_, err := leaderclient.Call(t.Context(), router, 1, namespacepb.GetInode, request)
 		return err
 	}
-	require.NoError(t, callWithDelay(0))
+	require.NoError(t, callWithDelay(firstLatency))
+	// The node is silent only until the first call returns.
+	getSilentCheckCount := sync.OnceValue(checkCount.Load)
 	var calls sync.WaitGroup
 	for range callCount {
-		calls.Go(func() { assert.NoError(t, callWithDelay(3*time.Second)) })
+		calls.Go(func() {
+			assert.NoError(t, callWithDelay(3*time.Second))
+			getSilentCheckCount()
+		})
 	}
 	calls.Wait()
-	knownbug.ExpectIntermittentFailure(t, "item-26", checkCount.Load() > callCount*maxChecksPerCall,
-		"each overdue call polls the state of the silent node")
+	require.LessOrEqual(t, getSilentCheckCount(), int64(callCount*maxChecksPerCall))
 }

@@ -28,14 +28,18 @@ type search struct {
 	previousEnd time.Time
 }
 
+// isNewLeader reports whether leader, which may be nil, has answered since the latest attempt and is not pending.
+func (s *search) isNewLeader(leader *answer) bool {
+	return leader != nil && leader.time.After(s.previousEnd) && !slices.Contains(s.pending, leader.address)
+}
+
 // chooseProbe returns the node that s should ask now, or "" if it should wait.
 func (r *Router) chooseProbe(s *search) string {
 	if slices.ContainsFunc(s.pending, r.isAnswering) {
 		return ""
 	}
 	group := r.getGroup(s.group)
-	if leader := group.leader.Load(); leader != nil && leader.time.After(s.previousEnd) &&
-		!slices.Contains(s.pending, leader.address) {
+	if leader := group.leader.Load(); s.isNewLeader(leader) {
 		return leader.address
 	}
 	now, next := time.Now(), group.nextProbe.Load()

@@ -64,6 +64,8 @@ type groupState struct {
 	leader     atomic.Pointer[answer]
 	nextProbe  atomic.Pointer[time.Time]
 	probeCount atomic.Uint32
+	// probeQueue is nil until a call is overdue, and again after each answer of the leader.
+	probeQueue atomic.Pointer[probeQueue]
 }
 
 type nodeState struct {
@@ -159,7 +161,9 @@ func (r *Router) recordAnswer(group ids.GroupID, address string, isLeader bool) 
 	node.latestAnswer.Store(latest)
 	node.isSuspect.Store(false)
 	if isLeader {
-		r.getGroup(group).leader.Store(latest)
+		state := r.getGroup(group)
+		state.leader.Store(latest)
+		state.releaseProbeQueue()
 	}
 }
 

@@ -16,7 +16,7 @@ func TestOverdueCallSleepsWhileItsNodeAnswersOthers(t *testing.T) {
 		router.recordAnswer(1, "slow", true)
 		overdue := newCall[struct{}, struct{}](router, 1, nil, nil, 0)
 		for range 2 {
-			require.NoError(t, overdue.waitBeforeRetry(t.Context(), 0, []string{"slow"}))
+			require.NoError(t, overdue.waitBeforeRetry(t.Context(), &search{pending: []string{"slow"}}, 0, true))
 			require.Equal(t, hedgeDelay, time.Since(start))
 		}
 	})
@@ -33,7 +33,7 @@ func TestOverloadedNodeDelaysProbesAndConfirmsItsOwnReads(t *testing.T) {
 		overdue := newCall[struct{}, struct{}](router, 1, nil, nil, 0)
 		for _, expected := range []time.Duration{hedgeDelay + maxOverloadDelay, maxOverloadDelay} {
 			start := time.Now()
-			require.NoError(t, overdue.waitBeforeRetry(t.Context(), 0, []string{"slow"}))
+			require.NoError(t, overdue.waitBeforeRetry(t.Context(), &search{pending: []string{"slow"}}, 0, true))
 			require.Equal(t, expected, time.Since(start))
 		}
 
