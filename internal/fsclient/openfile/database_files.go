@@ -118,7 +118,8 @@ func (f *File) findSibling(ctx context.Context, name string) (*File, error) {
 
 // prepareDatabaseOpen applies the rules of databases to the new handle h.
 func (h *Handle) prepareDatabaseOpen(ctx context.Context) error {
-	return cmp.Or(h.checkLMDBReader(ctx), h.protectBerkeleyEnvironment(ctx), h.registerPostgresServer(ctx))
+	return cmp.Or(h.checkEarlierMountAtOpen(ctx), h.joinSQLiteLog(ctx), h.checkLMDBReader(ctx),
+		h.protectBerkeleyEnvironment(ctx), h.registerPostgresServer(ctx))
 }
 
 // isSQLiteConnectionLocked reports whether the owner has locked an SQLite database, and may use the reader h for

@@ -60,6 +60,9 @@ func (v *View) isUpdateViewLocked() bool { return v.kind == UpdateView }
 // findUpdateViewLocked returns the update view that a new open joins, or nil if each one has
 // missed a save. A caller that acts on nil has called lockUpdateViews.
 func (f *File) findUpdateViewLocked() (found *View) {
+	if v := f.findDatabaseViewLocked(); v != nil {
+		return v
+	}
 	newestID := f.getNewestIDLocked()
 	for _, v := range f.views {
 		switch w := v.mapping.copy; {
@@ -69,6 +72,8 @@ func (f *File) findUpdateViewLocked() (found *View) {
 				return v
 			}
 		case v.writerCount == 0 && found == nil, v.writerCount > 0 && v.mapping.groupVersionID == newestID:
+			found = v
+		case v.writerCount > 0 && (found == nil || found.writerCount == 0) && v.isUnusedDatabaseViewLocked():
 			found = v
 		}
 	}

@@ -34,6 +34,12 @@ func (f *File) isCoordinatingDatabase() bool {
 	return evaluate(f, func() bool { return f.locks[mountOwner] != nil && f.role != roleNone })
 }
 
+// hasMountLockLocked reports whether the mount has taken the lock of mountOwner in its present session.
+func (f *File) hasMountLockLocked() bool {
+	held := f.locks[mountOwner]
+	return held != nil && held.session >= f.table.client.Session.ID()
+}
+
 // confirmMountLock takes the mount lock again after the grant. A waiting call does not keep it, and the
 // previous holder of the granted lock may have created a database.
 func (c *lockCall) confirmMountLock(ctx context.Context) error {
@@ -54,23 +60,28 @@ func (c *lockCall) acquireMountLock(ctx context.Context) error {
 	if !needsMountLock(role, lock) {
 		return nil
 	}
-	if held := f.getHeldLock(mountOwner); held != nil {
-		return f.checkMountLock(held)
+	if f.getHeldLock(getOwner(lock)) == nil {
+		if err := c.checkEarlierMountAtLock(ctx); err != nil {
+			return err
+		}
 	}
-	switch {
-	case role == roleLMDBLock:
+	if held := f.getHeldLock(mountOwner); held != nil {
+		return cmp.Or(f.checkMountLock(held), c.handle.checkDatabaseView())
+	}
+	if role == roleLMDBLock {
 		// Other programs use the names and the lock range of LMDB too. Its first user stores the magic
 		// number under an exclusive lock, whose conversion to a shared lock saves it.
 		if isLMDB, err := f.hasSavedBytes(ctx, lmdbMagic, 0); !isLMDB {
 			return err
 		}
-	case role == roleSQLiteIndex && isSQLiteAttachLock(lock):
-		// The caller has seen another user, who has since gone. It would trust an index that may be outdated.
-		if isValid, err := f.hasSavedBytes(ctx, sqliteIndexVersion, 0); isValid || err != nil {
-			return cmp.Or[error](err, syscall.ENOLCK)
-		}
 	}
 	err := f.setMountLock(ctx)
+	if err == nil && role == roleSQLiteIndex && isSQLiteAttachLock(lock) {
+		// The caller has seen another user, who has since gone. It would trust an index that may be outdated.
+		if isValid, readErr := f.hasSavedBytes(ctx, sqliteIndexVersion, 0); isValid || readErr != nil {
+			err = cmp.Or[error](readErr, syscall.ENOLCK)
+		}
+	}
 	if err == nil {
 		err = f.takeOverSQLiteDatabase(ctx)
 	}
@@ -180,7 +191,7 @@ func (h *Handle) excludeOtherMounts(ctx context.Context) error {
 	var err error
 	f.lockMu.Lock()
 	if held := f.getHeldLock(mountOwner); held != nil {
-		err = f.checkMountLock(held)
+		err = cmp.Or(f.checkMountLock(held), h.checkDatabaseView())
 	} else {
 		err = f.setMountLock(ctx)
 	}

@@ -17,7 +17,7 @@ import (
 // working copies would corrupt the database. Its file names are plain numbers, so the command name identifies it.
 //
 // A server deletes the pid file of another one if no process on its own machine has that id. So the mount of the
-// file's creator locks it until that process exits, and other mounts refuse the deletion.
+// file's creator locks it until that process and its backends have exited, and other mounts refuse the deletion.
 
 const (
 	postgresPIDFileName      = "postmaster.pid"
@@ -43,7 +43,7 @@ func (f *File) isPostgresOpen(request OpenRequest) bool {
 	return name == "postgres" || name == "postmaster"
 }
 
-// registerPostgresServer locks the pid file that h has created, if it is one, for as long as its creator runs.
+// registerPostgresServer locks the pid file that h has created, if it is one, for as long as its server runs.
 func (h *Handle) registerPostgresServer(ctx context.Context) error {
 	f, t, process := h.file, h.file.table, h.openerProcess
 	if !h.isCreator || h.flags&(syscall.O_ACCMODE|syscall.O_EXCL) != syscall.O_RDWR|syscall.O_EXCL ||
@@ -62,19 +62,24 @@ func (h *Handle) registerPostgresServer(ctx context.Context) error {
 		return err
 	}
 	// The server closes h at once, so server stands for it in the record that fences the holder of a lost lock.
-	server, start := &Handle{file: f, opener: process}, procfs.ReadStart(process)
+	server, postmaster := &Handle{file: f, opener: process}, procfs.ReadServer(process)
 	server.hasRequestedLock.Store(true)
 	err = t.lockHolders.addLock(server, LockRequest{Lock: lock, Thread: process}, result.Session)
-	t.postgresServers.Store(server, procfs.ReadCommandName(process))
+	t.postgresServers.Store(server, postmaster.CommandName)
 	go func() {
-		for procfs.IsRunning(start) {
-			time.Sleep(postgresExitPollInterval)
-		}
+		waitForExits(postmaster.Start)
+		waitForExits(postmaster.ListWorkers()...) // The backends of a killed postmaster finish their statements.
 		t.postgresServers.Delete(server)
 		t.lockHolders.removeHandle(server)
 		releaseLock()
 	}()
 	return err
+}
+
+func waitForExits(starts ...procfs.Instant) {
+	for slices.ContainsFunc(starts, procfs.IsRunning) {
+		time.Sleep(postgresExitPollInterval)
+	}
 }
 
 // CheckUnlink fails with EBUSY if name in directory is the pid file of a PostgreSQL server on another mount.

@@ -62,6 +62,30 @@ func (f *File) takeOverSQLiteDatabase(ctx context.Context) error {
 	return database.rebaseLockingCopy(ctx)
 }
 
+// joinSQLiteLog gives the new handle h of a log the working copy of the connections that have locked its index.
+// An open during takeOverSQLiteDatabase finds their view outdated, and so gets another view and a copy of its own.
+func (h *Handle) joinSQLiteLog(ctx context.Context) error {
+	name, isLog := strings.CutSuffix(h.file.getEntry().name, sqliteLogSuffix)
+	isLocked := func(index *File) bool { return evaluate(index, index.hasMountLockLocked) }
+	if !isLog || !needsUpdateView(h.flags) ||
+		!slices.ContainsFunc(h.file.listOpenSiblings(name+sqliteIndexSuffix), isLocked) {
+		return nil
+	}
+	defer h.file.SynchronizeViews(ctx)
+	return h.joinLockingCopy(ctx)
+}
+
+// listOpenSiblings returns the open files that were last found under name in the directory of f. It needs no shard.
+func (f *File) listOpenSiblings(name string) (siblings []*File) {
+	entry := directoryEntry{f.getEntry().directory, name}
+	for key := range f.table.openFiles.Range {
+		if sibling := key.(*File); sibling.getEntry() == entry {
+			siblings = append(siblings, sibling)
+		}
+	}
+	return siblings
+}
+
 // rebaseLockingCopy fails if File.lockingCopy exists and cannot move to the newest version.
 func (f *File) rebaseLockingCopy(ctx context.Context) error {
 	w := evaluate(f, func() *workingCopy { return f.lockingCopy })
@@ -81,18 +105,14 @@ func (f *File) rebaseLockingCopy(ctx context.Context) error {
 // saveSQLiteLog saves the log before the mount unlocks its index f, which SQLite closes first. The close of the log
 // reports any failure.
 func (f *File) saveSQLiteLog(ctx context.Context) {
-	entry := f.getEntry()
-	name, isIndex := strings.CutSuffix(entry.name, sqliteIndexSuffix)
+	name, isIndex := strings.CutSuffix(f.getEntry().name, sqliteIndexSuffix)
 	if !isIndex {
 		return
 	}
-	entry.name = name + sqliteLogSuffix
 	// A lookup could fail during an outage, whereas the unlock is repeated.
-	for key := range f.table.openFiles.Range {
-		if log := key.(*File); log.getEntry() == entry {
-			copies := evaluate(log, func() []*workingCopy { return slices.Clone(log.copies) })
-			log.saveSelected(ctx, copies, (*workingCopy).hasCurrentChangesLocked)
-		}
+	for _, log := range f.listOpenSiblings(name + sqliteLogSuffix) {
+		copies := evaluate(log, func() []*workingCopy { return slices.Clone(log.copies) })
+		log.saveSelected(ctx, copies, (*workingCopy).hasCurrentChangesLocked)
 	}
 }
 

@@ -1,0 +1,63 @@
+package openfile
+
+import (
+	"context"
+	"strings"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// A database opens its files by path, one after another. If the mount restarts in between, the earlier ones belong
+// to the stopping mount and the later ones to its successor. The mount lock of one file then does not protect the
+// working copies of the others.
+
+const splitDatabaseReason = "the caller has opened another file of the database through an earlier mount"
+
+// checkEarlierMountAtOpen fails with ENOLCK if the process has opened the file that precedes that of h through a
+// replaced mount. Refusing only the lock would make SQLite close h, which ends the locks of its other connections.
+func (h *Handle) checkEarlierMountAtOpen(ctx context.Context) error {
+	f := h.file
+	earlierName, hasEarlierFile := strings.CutSuffix(f.getEntry().name, sqliteIndexSuffix)
+	if !hasEarlierFile && earlierName == "data.mdb" {
+		earlierName, hasEarlierFile = "lock.mdb", h.IsWritable()
+	}
+	registry := f.table.lockHolders.registry
+	if !hasEarlierFile || registry == nil {
+		return nil
+	}
+	device, err := registry.getDevice()
+	if err != nil {
+		return err
+	}
+	state, isFound, err := f.lookUpSibling(ctx, earlierName)
+	if isFound && procfs.HasFileOfReplacedMount(h.opener, device, uint64(state.GetInode()), earlierName) {
+		return f.refuseDatabaseLock(splitDatabaseReason)
+	}
+	return err
+}
+
+// checkEarlierMountAtLock is checkEarlierMountAtOpen for an SQLite connection whose descriptors are not visible. Each
+// connection locks the database before the index, so a caller without that lock here has it through another mount.
+func (c *lockCall) checkEarlierMountAtLock(ctx context.Context) error {
+	f := c.handle.file
+	name, isIndex := strings.CutSuffix(f.getEntry().name, sqliteIndexSuffix)
+	if !isIndex || !needsMountLock(roleSQLiteIndex, c.Lock) || c.Lock.Start != sqliteLastLockByte ||
+		c.IsDescriptionLock == nil || c.IsDescriptionLock() {
+		return nil
+	}
+	state, isFound, err := f.lookUpSibling(ctx, name)
+	if !isFound {
+		return err
+	}
+	database := f.table.FindFile(state.GetInode())
+	if database != nil && database.getHeldLock(getOwner(c.Lock)) != nil {
+		return nil
+	}
+	probe := lockOwner{}.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
+	probe.Start, probe.End = sqliteReservedByte+1, sqliteReservedByte+1
+	if holder, err := f.table.client.Meta.GetConflictingLock(ctx, state.GetInode(), probe); holder == nil {
+		return err
+	}
+	return f.refuseDatabaseLock(splitDatabaseReason)
+}
