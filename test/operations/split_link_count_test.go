@@ -20,8 +20,7 @@ func TestLinkCountOfSplitDirectoryHasWholeRenames(t *testing.T) {
 	for worker := range workerCount {
 		require.NoError(t, api.Mkdir(t.Context(), makeRoundPath(worker, 0), 0o755))
 	}
-	listLinkCounts := func(stopChanges func()) (linkCounts []int) {
-		defer stopChanges()
+	listLinkCounts := func() (linkCounts []int) {
 		for range statCount {
 			var stat syscall.Stat_t
 			require.NoError(t, syscall.Stat(f.Mounts[0]+"/run", &stat))
@@ -29,19 +28,19 @@ func TestLinkCountOfSplitDirectoryHasWholeRenames(t *testing.T) {
 		}
 		return linkCounts
 	}
-	require.Subset(t, []int{expectedLinkCount}, listLinkCounts(
-		f.startChangeLoops(workerCount, func(worker, round int) error {
-			return api.Rename(t.Context(), makeRoundPath(worker, round), makeRoundPath(worker, round+1))
-		})))
+	defer f.startChangeLoops(workerCount, func(worker, round int) error {
+		return api.Rename(t.Context(), makeRoundPath(worker, round), makeRoundPath(worker, round+1))
+	})()
+	require.Subset(t, []int{expectedLinkCount}, listLinkCounts())
 
 	// One further subdirectory always exists, because its successor is created before it is removed.
 	require.NoError(t, api.Mkdir(t.Context(), makeRoundPath(workerCount, 0), 0o755))
-	linkCounts := listLinkCounts(f.startChangeLoops(1, func(_, round int) error {
+	defer f.startChangeLoops(1, func(_, round int) error {
 		if err := api.Mkdir(t.Context(), makeRoundPath(workerCount, round+1), 0o755); err != nil {
 			return err
 		}
 		return api.Remove(t.Context(), makeRoundPath(workerCount, round))
-	}))
-	knownbug.ExpectIntermittentFailure(t, "names-3", slices.Min(linkCounts) <= expectedLinkCount,
+	})()
+	knownbug.ExpectIntermittentFailure(t, "names-3", slices.Min(listLinkCounts()) <= expectedLinkCount,
 		"the link count has an rmdir but not the mkdir that preceded it")
 }
