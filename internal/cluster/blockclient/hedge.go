@@ -106,7 +106,7 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 		}
 		running.recheckTime = now.Add(recheckInterval)
 		running.observedAge = max(running.observedAge+recheckInterval, q.getCheckDelay())
-		if q.isHedgingSuspended(running) && (isSpareTaken || !q.canUseSpare(running, now)) {
+		if q.isHedgingSuspended(running, now) && (isSpareTaken || !q.canUseSpare(running, now)) {
 			continue
 		}
 		isStalled, isOutlier := q.isStalled(running, now), !running.isLate
@@ -123,8 +123,10 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 }
 
 // isHedgingSuspended reports whether the delay of an attempt probably has another cause than its node.
-func (q *quorum) isHedgingSuspended(running *attempt) bool {
-	return running.observedAge < q.getLateDelay() ||
+func (q *quorum) isHedgingSuspended(running *attempt, now time.Time) bool {
+	// A latency includes handshakes and CPU starvation, which must not prolong the wait for a hung node.
+	isHung := running.observedAge >= trialDelay && q.tracker.isHung(running.node.ID, now)
+	return running.observedAge < q.getLateDelay() && !isHung ||
 		q.isWrite() && len(q.succeeded) == 0 && running.observedAge < unacknowledgedDelay ||
 		q.isRedirected != nil && q.isRedirected() ||
 		q.countHedgedAttempts() >= maxFailedNodeCount && running.observedAge < q.getStalledDelay()
