@@ -14,4 +14,4 @@ merge. Writing such pages whole would show outdated bytes under a lock. The 5 s 
 
 **Cost.** A save under record locks uploads whole pages. That cost was not measured.
 
-**Test.** `TestKillEndsAProcessWithDirtyPagesDuringAnOutage`.
+**Test.** `TestKillEndsAProcessWithDirtyPagesDuringAnOutage`, with an expected failure for what remains.

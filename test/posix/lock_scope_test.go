@@ -17,6 +17,7 @@ func TestLockScope(t *testing.T) {
 	runCases(t, startCluster(t),
 		testEndOfASharedLockPublishesNoRewrite,
 		testLMDBWriterOpensBesideReadersWithoutLocks,
+		testSharedRecordLockMovesNoOtherDescriptor,
 	)
 }
 
@@ -84,4 +85,16 @@ os.close(lock)`),
 	for name, holder := range holders {
 		assert.Equal(t, "refused", runJobStep(holder), name)
 	}
+}
+
+func testSharedRecordLockMovesNoOtherDescriptor(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "AAAA")
+	lock, reader := openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)
+	require.Equal(t, "AA", readString(t, reader, 2))
+	saveFile(t, b, "BBBB")
+	requireProcessLock(t, lock, unix.F_RDLCK, 0, 1)
+	require.Equal(t, "AA", readString(t, reader, 2))
+	requireProcessLock(t, lock, unix.F_RDLCK, 0, 0)
+	require.Equal(t, "BBBB", readWholeFile(t, reader), "under a lock of the whole file")
 }

@@ -6,11 +6,13 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -48,6 +50,13 @@ for offset in range(0, len(mapping), 1 << 16):
 for offset in range(0, len(mapping), 1 << 16):
     mapping[offset] ^= 1`, "")
 	}
+	// Each process opens another version, so they have separate pages of one working copy.
+	var secondMapper *steppedProgram
+	for _, store := range []string{"mapping[0]", "set_lock(fcntl.LOCK_EX, 1); mapping[1] ^= 1"} {
+		saveRandomBytes("two caches", 1<<20)
+		secondMapper = startRecordProgram(t, f.a, "two caches",
+			"set_lock(fcntl.LOCK_SH, 0); mapping = mmap.mmap(descriptor, 0); "+store, "")
+	}
 	saveRandomBytes("evicting", 4*cacheBytes)
 	loadFile(t, f.a+"/evicting")
 	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
@@ -55,7 +64,12 @@ for offset in range(0, len(mapping), 1 << 16):
 		require.NoError(t, program.command.Process.Kill())
 		assert.Eventually(t, program.hasExited, waitTimeout/2, pollInterval, "the process with %s has not exited", name)
 	}
+	require.NoError(t, secondMapper.command.Process.Kill())
+	time.Sleep(2 * time.Second)
+	knownbug.ExpectIntermittentFailure(t, "locks-2", !secondMapper.hasExited(),
+		"a killed process waits for a writeback that compares its pages")
 	f.StartStoppedNodes()
+	waitUntil(t, "the second mapper has exited", secondMapper.hasExited)
 	for name, content := range expected {
 		waitUntil(t, name+" is saved", func() bool { return loadFile(t, f.b+"/"+name) == string(content) })
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -27,6 +29,7 @@ func TestRoundTrips(t *testing.T) {
 	runCases(t, cluster,
 		testRedundantChownIsPartOfTheSave,
 		testChmodUndoesChangeOfOtherMount,
+		testFstatAfterOpenMakesOneCall,
 		testFstatSeesRenameAndUnlinkAtOnce,
 		testAbsentXattrsNeedOnlyTheLookup,
 		testEarlyReadsAreNeverStale,
@@ -75,6 +78,19 @@ func testChmodUndoesChangeOfOtherMount(t *testing.T, f fixture) {
 	require.NoError(t, os.Chmod(b, 0o777))
 	require.NoError(t, unix.Fchmod(int(file.Fd()), mode))
 	require.Equal(t, mode, statPath(t, b).Mode)
+}
+
+// The bound is on the minimum, because a count can include the mount's background calls.
+func testFstatAfterOpenMakesOneCall(t *testing.T, f fixture) {
+	for _, flags := range []int{os.O_WRONLY | os.O_CREATE, os.O_RDONLY} {
+		var callCounts []int
+		for index := range repetitionCount {
+			file := openFile(t, f.a+"/"+strconv.Itoa(index), flags)
+			callCounts = append(callCounts, f.countMetadataCalls(t, "read", func() { statFile(t, file) }))
+			require.NoError(t, file.Close())
+		}
+		require.LessOrEqual(t, slices.Min(callCounts), 1, "flags %#o", flags)
+	}
 }
 
 func testFstatSeesRenameAndUnlinkAtOnce(t *testing.T, f fixture) {

@@ -185,7 +185,7 @@ func (f *File) releaseLocks(ctx context.Context, isSelected func(lockOwner, *hel
 	f.lockMu.Lock()
 	defer f.lockMu.Unlock()
 	for owner, held := range f.locks {
-		if !isSelected(owner, held) {
+		if !isSelected(owner, held) || f.deferReleaseUntilExit(ctx, held) {
 			continue
 		}
 		if err := f.unlock(ctx, owner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK)); err != nil {

@@ -155,7 +155,10 @@ func (held *heldLock) extendsToHandleLocked(h *Handle) bool {
 	if h.isReader {
 		return h.openerProcess == held.process && held.isSQLiteConnectionLocked(h)
 	}
-	return h.openerProcess == held.process || h.getLastUser() == held.process
+	// Under a shared lock of a part of the file, h may be reading the rest.
+	isCovered := len(held.exclusive) > 0 || held.ranges.Contains(0, max(h.copy.status.Size, 1)) ||
+		h.file.role != roleNone || held.isSQLiteConnectionLocked(h)
+	return isCovered && (h.openerProcess == held.process || h.getLastUser() == held.process)
 }
 
 // completeGrant checks the lock that the shard has granted with result, and moves the owner's handles.

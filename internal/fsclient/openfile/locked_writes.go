@@ -74,7 +74,10 @@ func (c *lockCall) saveWrites(ctx context.Context) error {
 		w.writeBackMappings()
 		c.isWritingBack.Store(false)
 	}
-	return c.handle.saveWritesOfHolder(ctx, held, c.process)
+	if err := c.handle.saveWritesOfHolder(ctx, held, c.process); err != nil {
+		return err
+	}
+	return c.saveJournalInSuccessor(ctx, held)
 }
 
 // saveWritesOfHolder saves h and the handles that took the locks of held, which may be nil. If one of those is

@@ -6,11 +6,7 @@ import "context"
 // TRUNCATE and PERSIST a change of the journal commits the transaction, and SQLite may neither sync nor close
 // it before the unlock. The next connection would roll that transaction back.
 func (f *File) saveSQLiteJournal(ctx context.Context, held *heldLock) error {
-	isWriter := func() bool {
-		return held.exclusive.Contains(sqliteReservedByte, sqliteReservedByte+1) &&
-			held.exclusive[0].Start >= sqliteDatabaseLockStart
-	}
-	if !evaluate(f, isWriter) {
+	if !evaluate(f, held.isSQLiteWriterLocked) {
 		return nil
 	}
 	entry := f.getEntry()
@@ -26,4 +22,9 @@ func (f *File) saveSQLiteJournal(ctx context.Context, held *heldLock) error {
 		}
 	}
 	return saveAndRelease(ctx, copies)
+}
+
+func (held *heldLock) isSQLiteWriterLocked() bool {
+	return held.exclusive.Contains(sqliteReservedByte, sqliteReservedByte+1) &&
+		held.exclusive[0].Start >= sqliteDatabaseLockStart
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +28,8 @@ type Table struct {
 	discardedSaveCount prometheus.Counter
 	// isGateway is set if all handles of a file share a working copy; see gateway.go.
 	isGateway bool
+	// isStopping is set by MarkStopping.
+	isStopping atomic.Bool
 
 	// files maps an ids.Inode to its *File. openFiles is the set of those with handles.
 	files, openFiles sync.Map

@@ -1,0 +1,18 @@
+# locks-5: a stopping mount's lock ended before a save through its successor
+
+**Found by** an independent model that tested the fixes of locks and databases.
+
+**Symptom.** A job took an `fcntl` lock, the mount was restarted, and the job wrote a file and exited. The next holder read the
+old data. Likewise the truncation of an SQLite journal stayed unsaved after the commit.
+
+**Cause.** A mount ordered only its own working copies before an unlock, and the later opens were in the successor.
+
+**Fix.** A stopping mount keeps an exiting process's lock until that process has closed all its files. Before an SQLite writer's
+unlock, it calls `fsync` on the writer's descriptor of the journal, through `pidfd_getfd`.
+
+**What remains.** An exit does not wait for a killed process's save that an outage delays, or for that of a mapping without a
+descriptor. A stopping mount cannot see those in its successor. It also misses the journal of a process that it may not inspect.
+
+**Cost.** In a stopping mount, a lookup and a scan of `/proc/PID/fd` per SQLite commit.
+
+**Test.** `TestLockOfAStoppingMountEndsAfterSavesInItsSuccessor`.

@@ -1,0 +1,65 @@
+package posix
+
+import (
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+func TestLockOfAStoppingMountEndsAfterSavesInItsSuccessor(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{StorageCount: 3, MountCount: 2}))
+	saveFile(t, f.a+"/lock", "")
+	job := startRecordProgram(t, "/", f.a+"/lock", "set_lock(fcntl.LOCK_EX, 0)", `
+for name in ["first", *range(20), "last"]:
+    os.write(os.open("%s.%s" % (sys.argv[1], name), os.O_WRONLY | os.O_CREAT), b"new")
+os._exit(0)`)
+	killed := startRecordProgram(t, "/", f.a+"/lock", "set_lock(fcntl.LOCK_EX, 1)", `
+os.write(os.open(sys.argv[1] + ".killed", os.O_WRONLY | os.O_CREAT), os.urandom(100000))
+send_line("written")
+signal.pause()`)
+	writer := startSQLiteProgram(t, f, `
+connection = connect_database(local)
+connection.executescript("PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = NORMAL;"
+    "CREATE TABLE t (v); INSERT INTO t VALUES (1), (2), (3)")
+send_line("connected")
+wait_for_resume()
+cursor = connection.execute("SELECT v FROM t")  # It keeps the journal open.
+connection.execute("INSERT INTO t VALUES (4)")
+send_line("committed")
+wait_for_resume()
+`)
+	writer.requireLine("connected")
+	pid := startSuccessor(t, f, syscall.SIGTERM)
+	defer func() { require.NoError(t, syscall.Kill(pid, syscall.SIGKILL)) }()
+
+	lock := openFile(t, f.b+"/lock", os.O_RDWR)
+	job.resumeProgram()
+	require.NoError(t, setRangeLock(lock, unix.F_SETLKW, unix.F_WRLCK, 0, 1))
+	assert.Equal(t, "newnew", loadFile(t, f.b+"/lock.last")+loadFile(t, f.b+"/lock.first"))
+
+	require.Equal(t, "committed", runJobStep(writer))
+	assert.Zero(t, statPath(t, f.b+"/db-journal").Size, "the journal of the committed transaction")
+
+	require.Equal(t, "written", runJobStep(killed))
+	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
+	require.NoError(t, killed.command.Process.Kill())
+	waitUntil(t, "the killed job has exited", killed.hasExited)
+	time.Sleep(time.Second)
+	err := setRangeLock(lock, unix.F_SETLK, unix.F_WRLCK, 1, 1)
+	if err != nil {
+		require.ErrorIs(t, err, unix.EAGAIN)
+	}
+	knownbug.ExpectIntermittentFailure(t, "locks-5", err == nil, "a killed job's lock ends before its delayed save")
+	f.StartStoppedNodes()
+	waitUntil(t, "the file is saved", func() bool { return statPath(t, f.b+"/lock.killed").Size == 100000 })
+}
