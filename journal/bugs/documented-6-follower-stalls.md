@@ -7,4 +7,5 @@
 - **Rejected:** saving every append that has a reader, which would slow each job under `tail -f` to one commit per line; and failing all calls of a displaced reader, which would break `cat`.
 - **Cost:** one commit per append while a file has a local reader and appenders on several mounts.
 - **Remains:** the error needs the position of the read from /proc. An uninspected reader still stalls.
+- **Corrected after review:** a slow `cat` failed too. A reader that still has bytes to read after that second now gets the end of file once (`TestSlowProcessesAfterRemoteSave`). Giving that to every reader made a follower that reads once per event stall again.
 - **Test:** `TestUnsavedExtensions/FollowerOfTwoMountsReachesTheEnd` and `FollowerOfDisplacedAppendGetsESTALE`.

@@ -220,12 +220,12 @@ func testAppendersLoseNothing(f fixture) {
 
 // Samba refuses a durable reconnect if the times differ from those before its close.
 func testSaveKeepsReportedTimes(f fixture) {
-	for range 2 {
+	for _, observerFlags := range []int{os.O_WRONLY, os.O_RDONLY} {
 		writer := f.a.openFile(os.O_RDWR|os.O_CREATE).writeAt(0, "content")
 		reported := writer.statFile()
 		writer.closeFile()
 		// A read-only open lasts until its RELEASE, which may follow the next write and then rightly moves its mtime.
-		observer := f.b.openFile(os.O_WRONLY)
+		observer := f.b.openFile(observerFlags)
 		require.Equal(f, reported, observer.statFile())
 		observer.closeFile()
 	}

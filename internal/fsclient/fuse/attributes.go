@@ -37,7 +37,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		attributes, err = n.readAttributes(ctx)
 	case input.Flags()&fuse.FUSE_GETATTR_FH != 0:
 		h := fs.fileHandles.get(input.Fh())
-		if h.IsDisplaced() && systemcall.Wait(int(thread)).ReadsAtOrAfter(h.GetSize()) {
+		if h.IsDisplaced() && h.RecordDisplacedRead(systemcall.Wait(int(thread)).ReadsAtOrAfter(h.GetSize())) {
 			return fuse.Status(syscall.ESTALE)
 		}
 		// The request is part of a read, a write or a seek.

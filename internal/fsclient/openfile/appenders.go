@@ -40,6 +40,16 @@ func (v *View) isDisplacedLocked() bool {
 // more bytes, which it will never see.
 func (h *Handle) IsDisplaced() bool { return h.isReader && evaluate(h.file, h.view.isDisplacedLocked) }
 
+// RecordDisplacedRead records a read of a displaced reader, and reports whether it must fail. A reader that still had
+// bytes to read may be no follower, so its first read at the end succeeds.
+func (h *Handle) RecordDisplacedRead(isAtEnd bool) (isStale bool) {
+	if !isAtEnd {
+		h.hadUnreadBytes.Store(true)
+		return false
+	}
+	return h.hasReadAtEnd.Swap(true) || !h.hadUnreadBytes.Load()
+}
+
 func (w *workingCopy) hasOnlyAppendsLocked() bool {
 	return w.status.Dirty && !w.status.HasPositionalChange && w.failure == nil
 }

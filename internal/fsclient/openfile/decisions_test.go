@@ -132,6 +132,8 @@ func TestRow3MergesOnlyOverAChainOfLocalSaves(t *testing.T) {
 		require.Equal(t, c.expected != nil, decision == mergeMissedSaves, name)
 		require.Equal(t, c.expected == nil, decision == replaceMissedSaves, name)
 		require.Equal(t, c.expected, foreign, name)
+		_, plainDecision := history.findForeignRanges(makeWrite(c.ownStart, c.ownStart+1, 1), c.baseID, c.newestID)
+		require.Equal(t, decision, plainDecision, "%s, without a truncation", name)
 	}
 }
 

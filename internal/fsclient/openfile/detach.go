@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // A save continues after its caller is killed: the bytes were accepted, may be those of other
@@ -20,12 +21,14 @@ type orphanState struct {
 	versionID uint64
 	// editCount is handOffState.editCount at that time, which is never 0. A later edit has a living writer.
 	editCount uint64
+	// isUnmapped is set if the end of a mapping has orphaned the changes, rather than a killed caller.
+	isUnmapped bool
 }
 
 func (w *workingCopy) isOrphanedLocked() bool { return w.orphan.editCount == w.handOff.editCount }
 
 func (w *workingCopy) markOrphanedLocked() {
-	w.orphan = orphanState{w.file.getNewestIDLocked(), w.handOff.editCount}
+	w.orphan = orphanState{versionID: w.file.getNewestIDLocked(), editCount: w.handOff.editCount}
 }
 
 // detachedCall is the value of detachedCallKey in the context of the work of runDetached.
@@ -77,7 +80,29 @@ func (h *Handle) orphanMapping() {
 	defer h.file.mu.Unlock()
 	if w := h.view.mapping.copy; w != nil && w.hasMappedStoresLocked() && !w.isOrphanedLocked() {
 		w.markOrphanedLocked()
+		w.orphan.isUnmapped = true
 	}
+}
+
+// renewMappingSave lets the save of a Close replace the newest version, if the process that opened the mapped handle
+// has outlived the commit of that version, which is then not a restarted job's. It reports whether it has done so.
+func (h *Handle) renewMappingSave(ctx context.Context, openerStart procfs.Instant) bool {
+	f := h.file
+	if f.retryDuringOutage(ctx, func() error { return f.Refresh(ctx) }) != nil {
+		return false
+	}
+	newestID := evaluate(f, f.getNewestIDLocked)
+	if !procfs.IsRunning(openerStart) {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	w := h.view.mapping.copy
+	if w == nil || !w.orphan.isUnmapped || w.orphan.versionID >= newestID {
+		return false
+	}
+	w.orphan.versionID = newestID
+	return true
 }
 
 // hasOpenHandleLocked reports whether a process can still ask for a save of w.
