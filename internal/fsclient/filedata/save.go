@@ -163,7 +163,7 @@ func (w *Writer) planCommit(options SaveOptions) *commitPlan {
 		changes.MtimeNs = new(w.changes.modifyTime)
 	}
 	options.Changes = changes
-	if options.IsConditional {
+	if options.IsConditional && options.ExpectedID == nil {
 		options.ExpectedID = &w.content.base.ID
 	}
 	size := w.content.size - options.UnsavedTailBytes

@@ -48,7 +48,7 @@ func (history saveHistory) findForeignRanges(
 		if save.id != id || id <= baseID {
 			continue
 		}
-		if save.firstID <= baseID {
+		if save.firstID <= baseID || own.isConflictUncertain(save.footprint) {
 			return nil, refuseSave
 		}
 		// The offset of an append is meaningless after a truncation that the appender did not see.
@@ -109,6 +109,9 @@ func (f *File) recordLocalSaveLocked(id, parentID uint64, changes *footprint) {
 	baseIDs := make([]uint64, len(f.copies))
 	for index, w := range f.copies {
 		baseIDs[index] = w.status.Base.ID
+		if resizeID := w.resizeState.Version.GetNumber(); resizeID > w.status.Base.ID {
+			baseIDs = append(baseIDs, resizeID)
+		}
 	}
 	if len(baseIDs) > 0 {
 		f.saves = f.saves.addSave(localSave{id, id, parentID, changes}, baseIDs)
@@ -133,7 +136,7 @@ func (w *workingCopy) recordFootprintLocked(previous filedata.Status, saved *fil
 }
 
 func (f *File) newAppendFootprint(end, length int64) *footprint {
-	appended := &footprint{hasAppend: true}
+	appended := &footprint{hasAppend: true, hasOnlyAppends: true}
 	appended.addWrite(end-length, end, f.editSequence.Load())
 	return appended
 }

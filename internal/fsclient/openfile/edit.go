@@ -175,7 +175,11 @@ func (h *Handle) edit(ctx context.Context, c change, apply func(*workingCopy) er
 			w.preview = nil
 			f.mu.Unlock()
 		}
+		if !c.isWriteback && !h.sharesCopy && canJoinMapping(h.flags) {
+			w.rangeOwners.editor = h
+		}
 		err := apply(w)
+		w.rangeOwners.editor = nil
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if isOverwrite {
@@ -210,6 +214,9 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 		w.dirtyTime = time.Now()
 	}
 	w.isTruncatingAppend = c.isTruncatingAppend || w.isTruncatingAppend && previous.Dirty && c.isAppend
+	if w.status.Size > previous.Size && !c.isAppend {
+		w.resizeState = w.file.newest
+	}
 	w.writesAtEnd = w.writesAtEnd && c.offset == previous.Size
 	w.isOnlyTruncated = c.isOpenTruncation && !previous.Dirty
 	w.unshared.hasStores = w.unshared.hasStores || c.isWriteback
@@ -229,6 +236,7 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 func (w *workingCopy) recordWrite(offset, length int64) {
 	w.editedRanges.Add(offset, offset+length)
 	w.uncompared.recordWrite(offset, offset+length)
+	w.recordRangeOwner(offset, offset+length)
 	w.footprint.addWrite(offset, offset+length, w.file.editSequence.Load())
 }
 
@@ -236,6 +244,9 @@ func (w *workingCopy) truncate(ctx context.Context, size int64) error {
 	isShrinking := size < w.writer.GetStatus().Size || size == 0
 	// A preview that begins during the truncation must not be longer than its reader.
 	w.file.mu.Lock()
+	if isShrinking {
+		w.resizeState = w.file.newest
+	}
 	if w.status.Dirty && size < w.status.Size {
 		w.preview, w.status.Size = nil, size
 		w.status.ExtendsBase = w.status.ExtendsBase && size >= w.status.Base.Size

@@ -107,7 +107,12 @@ func (s precedingSaves) isEmpty() bool { return len(s.copies) == 0 && len(s.orph
 func (s precedingSaves) finishSaves(ctx context.Context) {
 	for _, w := range s.copies {
 		w.writeBackMappings()
-		_ = w.runIfOpen(ctx, func() error { return w.save(ctx) })
+		w.file.mu.Lock()
+		if p := w.partialAppend; p != nil && (procfs.IsExiting(p.thread) || procfs.HasExited(p.thread)) {
+			w.endPartialAppendLocked()
+		}
+		w.file.mu.Unlock()
+		_ = w.saveCompletedCalls(ctx, func() bool { return true })
 		w.file.SynchronizeViews(ctx)
 	}
 	for _, save := range s.orphaned {

@@ -160,8 +160,8 @@ func (w *workingCopy) saveForRecipient(ctx context.Context, editCount uint64) er
 	if err := w.save(ctx); err != nil {
 		return err
 	}
-	// The recipient has seen the writes so far, so only later ones conflict with its own (exception 3).
-	w.footprint = w.footprint.cloneWithoutRanges()
+	w.footprint.recordHandOff(handOff{w, editCount})
+	w.rangeOwners.footprints = nil
 	return nil
 }
 

@@ -192,6 +192,10 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 		return err
 	}
 	defer f.saveMu.unlock()
+	w.dropRangesOfClosedOwners()
+	if err := w.prepareTruncationSave(ctx, &options); err != nil {
+		return err
+	}
 	if status.HasPositionalChange {
 		if !options.IsConditional {
 			if err := f.retryOnNewest(ctx, func() error { return w.mergeDisjointSaves(ctx) }); err != nil {

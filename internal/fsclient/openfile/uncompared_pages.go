@@ -94,6 +94,7 @@ func (w *workingCopy) comparePages(ctx context.Context) error {
 		stores = u.ranges
 	}
 	for _, next := range stores {
+		w.recordRangeOwner(next.Start, next.End)
 		w.footprint.addWrite(next.Start, next.End, w.file.editSequence.Load())
 	}
 	w.writer.DropWritesOutside(uniteRanges(stores, u.ranges.ListGaps(0, math.MaxInt64)))

@@ -26,6 +26,8 @@ type workingCopy struct {
 	// editedRanges has the bytes that the running edit has changed.
 	editedRanges filedata.RangeSet
 	uncompared   uncomparedPages
+	// mu also guards rangeOwners.
+	rangeOwners rangeOwners
 
 	// File.mu guards the remaining fields.
 
@@ -36,6 +38,8 @@ type workingCopy struct {
 	status filedata.Status
 	// base is the state whose version is status.Base.
 	base metaclient.State
+	// resizeState was the newest state at the copy's last truncation, or growth other than by an append.
+	resizeState metaclient.State
 	// savedID is the last version that the copy has saved, or 0.
 	savedID  uint64
 	writers  writerSet
@@ -80,10 +84,11 @@ func (f *File) insertCopyLocked(writer *filedata.Writer, base metaclient.State, 
 		// In a mount, the kernel's lock of the directory keeps the client's other writers from overtaking a creator.
 		skipsRemoteCheck: request.Flags&(syscall.O_TRUNC|syscall.O_APPEND) != 0 ||
 			request.IsCreator && request.Flags&syscall.O_ACCMODE == syscall.O_WRONLY && f.table.cache != nil,
-		footprint:      new(footprint),
+		footprint:      &footprint{received: request.handOffs},
 		referenceCount: 1,
 		status:         writer.GetStatus(),
 		base:           base,
+		resizeState:    base,
 		handOff:        handOffState{sources: request.handOffs},
 	}
 	w.handOff.recordEdit(request.Thread)
@@ -211,7 +216,7 @@ func (w *workingCopy) resetTo(ctx context.Context, base metaclient.State) error 
 
 // recordReset updates the state of w after w.writer has become a clean copy of base. The caller holds w.mu.
 func (w *workingCopy) recordReset(base metaclient.State) {
-	w.footprint = new(footprint)
+	w.footprint, w.rangeOwners.footprints = &footprint{received: w.footprint.received}, nil
 	w.uncompared.resetState()
 	w.file.mu.Lock()
 	defer w.file.mu.Unlock()

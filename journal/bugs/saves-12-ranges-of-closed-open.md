@@ -1,0 +1,10 @@
+# A mapping's `msync` undid a write to another page (partly fixed)
+
+- **Found by** an independent model that tested the fixes of saves.
+- **Symptom:** an `O_RDWR` open wrote page 1 and closed, and an `O_WRONLY` open did the same. An `msync` of page 0 restored the first write.
+- **Cause:** the shared working copy kept the ranges of its closed opens, so the second write seemed to conflict.
+- **Fix:** ranges are recorded per handle, and a mapped copy drops those of handles that have saved and closed (`openfile/range_owners.go`).
+- **Rejected:** dropping all ranges when any open closes, which lets two rewriters that call `msync` mix.
+- **Remains:** the closed open's stores to its own mapping still count, because a writeback does not say which mapping made them. The test has an expected failure for that.
+- **Cost:** a save that would replace another waits up to 250 ms for the kernel's report of a last `close`.
+- **Test:** `TestWritersOfOneMount/ClosedOpenLeavesNoRangesInMapping`.

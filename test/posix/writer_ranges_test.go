@@ -1,0 +1,158 @@
+package posix
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+)
+
+// TestWritersOfOneMount checks which saves of a mount keep, and which replace, the saves that they have missed.
+func TestWritersOfOneMount(t *testing.T) {
+	runCases(t, startCluster(t),
+		testAppendSurvivesEarlierTruncationToAHeader,
+		testRewriteReplacesAppendThatItOverlaps,
+		testTruncatingOpenRacesAppenders,
+		testExitWithLockDoesNotSplitAppend,
+		testHandOffKeepsRangesForOtherWriters,
+		testClosedOpenLeavesNoRangesInMapping,
+	)
+}
+
+func testAppendSurvivesEarlierTruncationToAHeader(t *testing.T, f fixture) {
+	for _, flags := range []int{os.O_WRONLY, os.O_RDWR, os.O_WRONLY | os.O_TRUNC, os.O_WRONLY | os.O_APPEND} {
+		a, b := f.getPaths(fmt.Sprint(flags))
+		saveFile(t, a, "header;old;")
+		file := openFile(t, a, flags)
+		if flags&os.O_TRUNC != 0 {
+			writeString(t, file, "header;")
+		} else {
+			require.NoError(t, file.Truncate(7))
+		}
+		appendToFile(t, a, "first;")
+		appendToFile(t, a, "second;")
+		require.Equal(t, "header;old;first;second;", loadFile(t, b))
+		require.NoError(t, file.Sync())
+		require.Equal(t, "header;first;second;", loadFile(t, b))
+		appendToFile(t, a, "third;")
+		require.NoError(t, file.Close())
+		require.Equal(t, "header;first;second;third;", loadFile(t, b))
+	}
+}
+
+func testRewriteReplacesAppendThatItOverlaps(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "old;")
+	file := openFile(t, a, os.O_WRONLY|os.O_TRUNC)
+	writeString(t, file, "header;")
+	appendToFile(t, a, "appended;")
+	writeString(t, file, "row;")
+	require.NoError(t, file.Close())
+	require.Equal(t, "header;row;", loadFile(t, b))
+}
+
+func testTruncatingOpenRacesAppenders(t *testing.T, f fixture) {
+	a, b := f.getPaths("log")
+	saveFile(t, a, "")
+	formatRecord := func(worker int, sequence int64) string { return fmt.Sprintf("<%d %d>", worker, sequence) }
+	var confirmed [3]atomic.Int64
+	for worker := range confirmed {
+		repeatConcurrently(t, func() error {
+			defer confirmed[worker].Add(1)
+			return writeThroughNewOpen(a, os.O_APPEND, formatRecord(worker, confirmed[worker].Load()+1))
+		})
+	}
+	for range 30 {
+		appendToFile(t, a, "earlier")
+		require.NoError(t, openFile(t, a, os.O_WRONLY|os.O_TRUNC).Close())
+		first := confirmed[0].Load() + 2 // The next record may have been written before the truncation.
+		appendToFile(t, a, "later")
+		last, content := confirmed[0].Load(), loadFile(t, b)
+		require.NotContains(t, content, "earlier")
+		require.Equal(t, 1, strings.Count(content, "later"))
+		for sequence := first; sequence <= last; sequence++ {
+			require.Equal(t, 1, strings.Count(content, formatRecord(0, sequence)), "record %d in %q", sequence, content)
+		}
+	}
+}
+
+func testExitWithLockDoesNotSplitAppend(t *testing.T, f fixture) {
+	const recordBytes, recordCount = 6 * mebibyte, 20
+	a, b := f.getPaths("log")
+	saveFile(t, a, "")
+	saveFile(t, f.a+"/lock", "")
+	stopAppends := repeatConcurrently(t, func() error { return writeThroughNewOpen(b, os.O_APPEND, ";") })
+	writer := startSteppedProgram(t, f.a, `
+log = os.open("log", os.O_WRONLY | os.O_APPEND)
+is_done = mmap.mmap(-1, 1)
+for _ in range(3):
+    if os.fork() == 0:
+        while not is_done[0]:
+            if os.fork() == 0:
+                fcntl.flock(os.open("lock", os.O_RDONLY), fcntl.LOCK_SH)
+                os.write(log, b";")
+                os._exit(0)
+            os.wait()
+        os._exit(0)
+for _ in range(int(sys.argv[2])):
+    os.write(log, b"x" * int(sys.argv[1]))
+is_done[0] = 1
+for _ in range(3):
+    os.wait()`, fmt.Sprint(recordBytes), fmt.Sprint(recordCount))
+	writer.waitForExit()
+	stopAppends()
+	content := []byte(loadFile(t, b))
+	require.Equal(t, recordCount*recordBytes, bytes.Count(content, []byte("x")))
+	for records := range bytes.SplitSeq(content, []byte(";")) {
+		require.Zero(t, len(records)%recordBytes, "length of a part of a record")
+	}
+}
+
+func testHandOffKeepsRangesForOtherWriters(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "00000000")
+	first := openFile(t, a, os.O_WRONLY)
+	writeString(t, first, "AAAA")
+	require.NoError(t, exec.Command("touch", a).Run())
+	require.NoError(t, writeThroughNewOpen(a, 0, "BBBB"))
+	writeString(t, first, "AAAA")
+	require.NoError(t, first.Close())
+	require.Equal(t, "AAAAAAAA", loadFile(t, b))
+}
+
+func testClosedOpenLeavesNoRangesInMapping(t *testing.T, f fixture) {
+	for _, call := range []string{"pwrite", "mmap"} {
+		a, b := f.getPaths(call)
+		saveFile(t, a, strings.Repeat(".", 2*os.Getpagesize()))
+		startSteppedProgram(t, f.a, `
+def store_byte(mapping, offset, value):
+    mapping[offset] = ord(value)
+    mapping.flush()
+name = sys.argv[1]
+mapping = mmap.mmap(os.open(name, os.O_RDWR), 0)
+store_byte(mapping, 0, "a")
+sharer = os.open(name, os.O_RDWR)
+if name == "pwrite":
+    os.pwrite(sharer, b"b", mmap.PAGESIZE)
+else:
+    with mmap.mmap(sharer, 0) as second:
+        store_byte(second, mmap.PAGESIZE, "b")
+os.close(sharer)
+writer = os.open(name, os.O_WRONLY)
+os.pwrite(writer, b"B", mmap.PAGESIZE)
+os.close(writer)
+store_byte(mapping, 0, "A")`, call).waitForExit()
+		if content := strings.ReplaceAll(loadFile(t, b), ".", ""); call == "pwrite" {
+			require.Equal(t, "AB", content)
+		} else {
+			knownbug.ExpectFailure(t, "saves-12", content == "Ab", "the stores of an ended mapping undid a later save")
+		}
+	}
+}
