@@ -21,7 +21,8 @@ func TestOpenFilesWithoutLeases(t *testing.T) {
 		MountCount: 2,
 		Configure:  func(_ localcluster.Node, file *config.File) { file.Meta.LeaseDuration = new(config.Duration) },
 	})
-	runCases(t, cluster, testReaderSeesEachAppendAtOnce, testFstatSeesEachChmodAtOnce, testSendfileAfterAppend)
+	runCases(t, cluster, testReaderSeesEachAppendAtOnce, testFstatSeesEachChmodAtOnce, testSendfileAfterAppend,
+		testSeekToEndWithAMappedLastPage)
 }
 
 func testReaderSeesEachAppendAtOnce(t *testing.T, f fixture) {
@@ -68,4 +69,15 @@ func testSendfileAfterAppend(t *testing.T, f fixture) {
 		})
 	}
 	knownbug.ExpectIntermittentFailure(t, "copy-without-lease", missCount > 0, "sendfile missed a saved append")
+}
+
+func testSeekToEndWithAMappedLastPage(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, b, "first")
+	reader := openFile(t, a, os.O_RDONLY)
+	require.Equal(t, "first", string(mapFile(t, reader, len("first"), unix.PROT_READ)))
+	appendToFile(t, b, "next")
+	size := seekFile(t, reader, io.SeekEnd)
+	require.Contains(t, []int{len("first"), len("firstnext")}, size)
+	knownbug.ExpectIntermittentFailure(t, "reads-3", size == len("first"), "SEEK_END missed a saved append")
 }

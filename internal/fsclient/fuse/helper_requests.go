@@ -5,7 +5,9 @@ import (
 	"math"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -16,6 +18,9 @@ import (
 // helperHandleID is the file handle of every open by a child of package cachehelper.
 const helperHandleID = math.MaxUint64
 
+// helperOpenTimeout is how long a child may take to open a node through its alias.
+const helperOpenTimeout = 500 * time.Millisecond
+
 // helperCall says how to answer the requests that one call of package cachehelper causes.
 type helperCall struct {
 	cachehelper.Request
@@ -24,6 +29,8 @@ type helperCall struct {
 	onRequest func(handleID uint64)
 	// getSize, if not nil, returns the size that the kernel must store. Otherwise it stores no attributes.
 	getSize func() int64
+	// stopOpenTimer, if not nil, reports whether the first OPEN has arrived within helperOpenTimeout.
+	stopOpenTimer func() bool
 }
 
 // runHelperCall returns the kernel's size of the node id after call. A node that it has forgotten needs no call.
@@ -42,7 +49,25 @@ func (fs *fileSystem) runHelperCall(ctx context.Context, id nodeID, call helperC
 	if call.Users == nil {
 		call.Users = call.node.view.ListUsers()
 	}
+	if call.Operation != cachehelper.IdentifyDescriptor {
+		if size, isTimely, err := fs.runCallWithOpenTimeout(ctx, call); isTimely {
+			return size, err
+		}
+		call.PrefersDescriptors = true
+	}
 	return fs.helpers.RunCall(ctx, call.Request, &call)
+}
+
+// runCallWithOpenTimeout cancels call, before it has any effect, if helperOpenTimeout expires. The lookup of the
+// alias needs the kernel's lock of the root directory, whose holder may be a LINK that waits for the caller.
+func (fs *fileSystem) runCallWithOpenTimeout(
+	ctx context.Context, call helperCall,
+) (size int64, isTimely bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call.stopOpenTimer = sync.OnceValue(time.AfterFunc(helperOpenTimeout, cancel).Stop)
+	size, err = fs.helpers.RunCall(ctx, call.Request, &call)
+	return size, call.stopOpenTimer(), err
 }
 
 // isHelperRequest reports whether helperFileSystem must serve request. A RELEASE names no process.
@@ -94,7 +119,7 @@ func (fs helperFileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out
 
 // Open refuses the other nodes of the call's file.
 func (fs helperFileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if fs.findCall(&input.InHeader) == nil {
+	if call := fs.findCall(&input.InHeader); call == nil || call.stopOpenTimer != nil && !call.stopOpenTimer() {
 		return fuse.ENOENT
 	}
 	out.Fh, out.OpenFlags = helperHandleID, fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_NOFLUSH

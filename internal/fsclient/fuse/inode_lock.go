@@ -31,6 +31,16 @@ func (c kernelCache) MayHoldInodeLock(ctx context.Context, viewID uint64) bool {
 	return isRequest && !r.isFinished.Load() && r.node.id == nodeID(viewID) && r.mayHoldInodeLock()
 }
 
+// CanWaitForInodeLock also refuses a request that holds the lock of another node of readers, for which the holder
+// of the lock of viewID may be waiting.
+func (c kernelCache) CanWaitForInodeLock(ctx context.Context, viewID uint64) bool {
+	r, isRequest := ctx.Value(requestKey{}).(*requestContext)
+	if isRequest && !r.isFinished.Load() && r.holdsInodeLock() && r.node.view != nil && r.node.view.HasOnlyReaders() {
+		return false
+	}
+	return !c.MayHoldInodeLock(ctx, viewID)
+}
+
 func (c kernelCache) WaitForInodeLock(viewID uint64) {
 	call := helperCall{Request: cachehelper.Request{Operation: cachehelper.LockInode}}
 	if _, err := c.fs.runHelperCall(context.Background(), nodeID(viewID), call); err != nil {

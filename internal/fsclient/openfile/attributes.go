@@ -129,7 +129,8 @@ func (v *View) findStatHandle(ctx context.Context, thread procfs.ThreadID) *Hand
 	differsFromFirst := func(h *Handle) bool {
 		own, first := h.copy, v.handles[0].copy
 		return own != first && (own == nil || first == nil ||
-			own.status.Dirty || first.status.Dirty || own.status.Base.ID != first.status.Base.ID)
+			own.status.Dirty || first.status.Dirty || own.status.Base.ID != first.status.Base.ID ||
+			own.writer.GetStatus().Used != first.writer.GetStatus().Used) // The stat may rebase an unused copy.
 	}
 	if cache := v.file.table.cache; cache != nil &&
 		evaluate(v.file, func() bool { return slices.ContainsFunc(v.handles, differsFromFirst) }) {

@@ -117,7 +117,7 @@ func (v *View) replacePadding(ctx context.Context, size int64) error {
 				f.number, writeErr)
 		case !isFirst && !ctxtime.Sleep(ctx, paddingRetryInterval):
 			return ctx.Err()
-		case !f.table.cache.MayHoldInodeLock(ctx, v.ID):
+		case f.table.cache.CanWaitForInodeLock(ctx, v.ID):
 			writeErr = v.overwritePadding(ctx, current.offset, size)
 		case isOverdue:
 			writeErr = errInodeLocked

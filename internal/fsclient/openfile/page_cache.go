@@ -33,6 +33,8 @@ type PageCache interface {
 	WaitForInodeLock(viewID uint64)
 	// MayHoldInodeLock reports whether that holder may be the thread of the request ctx.
 	MayHoldInodeLock(ctx context.Context, viewID uint64) bool
+	// CanWaitForInodeLock reports whether the request ctx can wait for that lock without a deadlock.
+	CanWaitForInodeLock(ctx context.Context, viewID uint64) bool
 	// FindStatHandle returns the handle of the descriptor in the fstat call of thread, or nil if that is unknown.
 	FindStatHandle(ctx context.Context, viewID uint64, thread procfs.ThreadID) *Handle
 	// CanMapDirectIO reports whether a handle with direct I/O can have a shared mapping.

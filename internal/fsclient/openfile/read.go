@@ -97,7 +97,7 @@ func (h *Handle) ReadPages(ctx context.Context, buffer []byte, offset int64) (fi
 // readCopyPages is ReadPages for pages that show a working copy. A sendfile that has caused it continues up to the
 // kernel's size.
 func (h *Handle) readCopyPages(ctx context.Context, buffer []byte, offset int64) (filedata.BorrowedBytes, error) {
-	if evaluate(h.file, func() bool { return h.view.hasGrownCopyLocked() && h.view.cache.staleCopyOffset == nil }) {
+	if evaluate(h.file, h.view.needsSizeBeforeReadLocked) {
 		sizeCtx, cancel := context.WithTimeout(ctx, mappingSizeTimeout)
 		defer cancel()
 		if err := h.view.sendCopySize(sizeCtx); err != nil {
@@ -105,6 +105,15 @@ func (h *Handle) readCopyPages(ctx context.Context, buffer []byte, offset int64)
 		}
 	}
 	return h.borrowAt(ctx, buffer, offset, true)
+}
+
+// needsSizeBeforeReadLocked reports whether the kernel's size may be below that of the mapped copy. With a larger
+// copy on the view, only a short READ ends a sendfile, and any notification makes the kernel ignore that result.
+func (v *View) needsSizeBeforeReadLocked() bool {
+	if !v.hasGrownCopyLocked() || v.cache.staleCopyOffset != nil {
+		return false
+	}
+	return v.mapping.copy == nil || v.findLargestCopyLocked() == v.mapping.copy
 }
 
 // waitForPageReads delays the answer to a read beyond the end of a file that has shrunk. Of the short

@@ -183,6 +183,11 @@ func (v *View) releaseLocked() {
 	}
 }
 
+// HasOnlyReaders reports whether v has handles, none of which has a working copy.
+func (v *View) HasOnlyReaders() bool {
+	return evaluate(v.file, func() bool { return v.writerCount == 0 && v.hasReadersLocked() })
+}
+
 func (v *View) hasReadersLocked() bool {
 	return len(v.handles) > v.writerCount
 }

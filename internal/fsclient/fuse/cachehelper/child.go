@@ -5,6 +5,7 @@
 package cachehelper
 
 import (
+	"bytes"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -35,9 +37,8 @@ const (
 	LockInode
 	// IdentifyDescriptor sends a GETLK with the file handle of Descriptor in the process Users[0].
 	IdentifyDescriptor
+	operationCount
 )
-
-func (o Operation) needsInodeLock() bool { return o >= WritePage }
 
 // Request is the message to a child.
 type Request struct {
@@ -50,6 +51,8 @@ type Request struct {
 	Descriptor int
 	Offset     int64
 	Data       []byte
+	// PrefersDescriptors makes the child try the descriptors of Users before Path, whose lookup locks a directory.
+	PrefersDescriptors bool
 }
 
 // response has the kernel's size after the operation, or the text of an error.
@@ -131,23 +134,46 @@ func (r *Request) openFile() (int, error) {
 		defer unix.Close(process)
 		return unix.PidfdGetfd(process, r.Descriptor, 0)
 	}
-	descriptor, pathErr := r.openPath(r.Path)
-	if pathErr == nil {
-		return descriptor, nil
+	sources := []func() []string{func() []string { return []string{r.Path} }, r.listDescriptorLinks, r.listAliasPaths}
+	if r.PrefersDescriptors {
+		sources[0], sources[1] = sources[1], sources[0]
 	}
-	for _, user := range r.Users {
-		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", user)) // The pattern is valid.
-		for _, link := range links {
-			descriptor, err := r.openPath(link)
+	var openErr error = syscall.ENOENT
+	for _, listPaths := range sources {
+		for _, path := range listPaths() {
+			descriptor, err := r.openPath(path)
 			if err == nil {
 				return descriptor, nil
 			}
 			if !errors.Is(err, syscall.ENOENT) {
-				pathErr = err
+				openErr = err
 			}
 		}
 	}
-	return 0, os.NewSyscallError("open", pathErr)
+	return 0, os.NewSyscallError("open", openErr)
+}
+
+func (r *Request) listDescriptorLinks() (paths []string) {
+	for _, user := range r.Users {
+		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", user)) // The pattern is valid.
+		paths = append(paths, links...)
+	}
+	return paths
+}
+
+// listAliasPaths returns the last component of Path under each mount point of Device that one of Users has.
+// An open in progress has no descriptor yet.
+func (r *Request) listAliasPaths() (paths []string) {
+	for _, user := range r.Users {
+		table, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", user)) // A user that has exited has no mounts.
+		mounts, _ := mountinfo.GetMountsFromReader(bytes.NewReader(table), nil)
+		for _, mount := range mounts {
+			if unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == r.Device {
+				paths = append(paths, fmt.Sprintf("/proc/%d/root%s/%s", user, mount.Mountpoint, filepath.Base(r.Path)))
+			}
+		}
+	}
+	return paths
 }
 
 // openPath identifies the file before it opens it, because another process controls where path leads.

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxCallCount bounds the concurrent calls that need an inode's lock, and separately the others.
+	// maxCallCount bounds the concurrent calls of each Operation.
 	maxCallCount = 4
 	// Timeout ends a deadlock with a request that holds a kernel lock which the child needs.
 	Timeout = 20 * time.Second
@@ -25,9 +25,9 @@ const (
 
 // Pool starts children on demand. State is what the mount needs to answer the FUSE requests of one call.
 type Pool[State any] struct {
-	// slots has a semaphore for each result of needsInodeLock. The holder of an inode's lock may need a call,
+	// slots has a semaphore for each Operation. The holder of an inode's lock may need a call,
 	// which must not queue behind those that wait for that lock.
-	slots map[bool]chan struct{}
+	slots [operationCount]chan struct{}
 	idle  chan *child[State]
 	// children maps a process id to its *child until that has exited.
 	children   sync.Map
@@ -46,12 +46,11 @@ type child[State any] struct {
 
 // NewPool returns a pool without children.
 func NewPool[State any]() *Pool[State] {
-	return &Pool[State]{
-		slots: map[bool]chan struct{}{
-			false: make(chan struct{}, maxCallCount), true: make(chan struct{}, maxCallCount),
-		},
-		idle: make(chan *child[State], 2*maxCallCount),
+	p := &Pool[State]{idle: make(chan *child[State], 2*maxCallCount)}
+	for operation := range p.slots {
+		p.slots[operation] = make(chan struct{}, maxCallCount)
 	}
+	return p
 }
 
 // StartFirstChild spares the first call the start of a process, in the background. That call reports any error.
@@ -77,7 +76,7 @@ func (p *Pool[State]) FindCall(processID uint32) (_ *State, isChild bool) {
 func (p *Pool[State]) RunCall(ctx context.Context, request Request, state *State) (size int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	slots := p.slots[request.Operation.needsInodeLock()]
+	slots := p.slots[request.Operation]
 	select {
 	case slots <- struct{}{}:
 		defer func() { <-slots }()

@@ -1,0 +1,176 @@
+package posix
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/cachehelper"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+)
+
+func TestPageCacheWithSeveralOpens(t *testing.T) {
+	requireRoot(t)
+	t.Parallel()
+	runCases(t, startCluster(t),
+		testSendfileBesideAnUnsavedExtension,
+		testFstatBesideAnUnusedOpen,
+		testCopyAfterSendfileOfAShorterVersion,
+		testCloseWriteEventOfAGrowingFile,
+		testLinkOfAGrowingFileIntoTheRoot,
+		testFsyncByReadersOfAGrowingFile,
+	)
+}
+
+func testSendfileBesideAnUnsavedExtension(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	saveFile(t, a, "")
+	source, other := openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)
+	appendToFile(t, a, shortText)
+	require.Equal(t, shortText, readWholeFile(t, other))
+	writeStringAt(t, other, longText, int64(len(shortText)))
+	require.Equal(t, shortText, copyCalls["sendfile"](t, source, 0))
+}
+
+func testFstatBesideAnUnusedOpen(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, b, longText)
+	used := openFile(t, a, os.O_RDWR)
+	require.Equal(t, longText, readWholeFile(t, used))
+	unused := openFile(t, a, os.O_RDWR)
+	saveFile(t, b, shortText)
+	require.EqualValues(t, len(longText), statFile(t, used).Size)
+	require.EqualValues(t, len(shortText), statFile(t, unused).Size)
+}
+
+func testCopyAfterSendfileOfAShorterVersion(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, b, longText)
+	source, other := openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)
+	require.Equal(t, longText, readWholeFile(t, source))
+	saveFile(t, b, shortText)
+	require.NoError(t, unix.Flock(int(other.Fd()), unix.LOCK_EX))
+	require.Equal(t, shortText, copyCalls["sendfile"](t, other, 0)[:len(shortText)])
+	actual := copyCalls["copy_file_range"](t, source, int64(len(shortText)))
+	require.Contains(t, []string{longText[len(shortText):], ""}, actual)
+	knownbug.ExpectIntermittentFailure(t, "reads-10", actual == "", "a copy ended at the size of another open")
+}
+
+func testCloseWriteEventOfAGrowingFile(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, b, shortText)
+	require.Equal(t, shortText, string(mapFile(t, openFile(t, a, os.O_RDONLY), len(shortText), unix.PROT_READ)))
+	watcher, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(watcher)
+	_, err = unix.InotifyAddWatch(watcher, a, unix.IN_CLOSE_WRITE)
+	require.NoError(t, err)
+	writeString(t, openFile(t, a, os.O_WRONLY|os.O_APPEND), "next")
+	_, err = unix.Read(watcher, make([]byte, kibibyte))
+	require.Contains(t, []error{nil, unix.EAGAIN}, err)
+	knownbug.ExpectIntermittentFailure(t, "reads-9", err == nil, "IN_CLOSE_WRITE arrived while the writer was open")
+}
+
+// requireNoHelperTimeout repeats steps concurrently with appends to path, and requires that no call deadlocks.
+func requireNoHelperTimeout(t *testing.T, path string, duration time.Duration, steps ...func() error) {
+	writer := openFile(t, path, os.O_WRONLY|os.O_APPEND)
+	appendLine := func() error { _, err := writer.WriteString("line\n"); return err }
+	for index, step := range append(steps, appendLine) {
+		stop := repeatInBackground(t, func() error {
+			time.Sleep(time.Millisecond)
+			start := time.Now()
+			err := step()
+			if elapsed := time.Since(start); elapsed > cachehelper.Timeout-time.Second {
+				return errors.Join(err, fmt.Errorf("step %d took %v", index, elapsed))
+			}
+			return err
+		})
+		defer stop()
+	}
+	time.Sleep(duration)
+}
+
+func testLinkOfAGrowingFileIntoTheRoot(t *testing.T, f fixture) {
+	a, _ := f.getPaths("log")
+	saveFile(t, a, "x")
+	link, buffer := f.Mounts[0]+"/link", make([]byte, mebibyte)
+	requireNoHelperTimeout(t, a, raceDuration, func() error {
+		reader, err := os.Open(a)
+		if err != nil {
+			return err
+		}
+		_, err = reader.Read(buffer)
+		return errors.Join(err, os.Link(a, link), os.Remove(link), reader.Close())
+	})
+}
+
+func testFsyncByReadersOfAGrowingFile(t *testing.T, f fixture) {
+	a, _ := f.getPaths("log")
+	saveFile(t, a, "x")
+	var steps []func() error
+	for range 3 {
+		// Each reopened O_PATH descriptor has its own kernel inode.
+		reader := openFile(t, fmt.Sprintf("/proc/self/fd/%d", openFile(t, a, unix.O_PATH).Fd()), os.O_RDONLY)
+		steps = append(steps, func() error {
+			status, err := reader.Stat()
+			if err != nil {
+				return err
+			}
+			const flags = unix.MAP_SHARED | unix.MAP_POPULATE
+			mapping, err := unix.Mmap(int(reader.Fd()), 0, int(status.Size()), unix.PROT_READ, flags)
+			if err != nil {
+				return err
+			}
+			return errors.Join(reader.Sync(), reader.Sync(), unix.Munmap(mapping))
+		})
+	}
+	requireNoHelperTimeout(t, a, raceDuration, steps...)
+}
+
+func TestOpenThroughBindMountAfterUnmount(t *testing.T) {
+	requireRoot(t)
+	t.Parallel()
+	cluster, bound := startCluster(t), t.TempDir()
+	bindMount(t, cluster.Mounts[0], bound)
+	require.NoError(t, unix.Unmount(cluster.Mounts[0], unix.MNT_DETACH))
+	for range repetitionCount {
+		for _, expected := range []string{longText, shortText} {
+			saveFile(t, cluster.Mounts[1]+"/file", expected)
+			file := openFile(t, bound+"/file", os.O_RDWR)
+			require.Equal(t, expected, readWholeFile(t, file))
+			require.NoError(t, file.Close())
+		}
+	}
+}
+
+func TestSplicedLastPageOnAReadOnlyMount(t *testing.T) {
+	requireRoot(t)
+	t.Parallel()
+	f := newFixture(t, startCluster(t))
+	require.NoError(t, unix.Mount("", f.Mounts[0], "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	a, b := f.getPaths("log")
+	saveFile(t, b, "first")
+	reader := openFile(t, a, os.O_RDONLY)
+	pipeReader, pipeWriter, err := os.Pipe()
+	require.NoError(t, err)
+	defer pipeReader.Close()
+	defer pipeWriter.Close()
+	_, err = unix.Splice(int(reader.Fd()), new(int64), int(pipeWriter.Fd()), nil, kibibyte, 0)
+	require.NoError(t, err)
+	appendToFile(t, b, "next")
+	copied := copyCalls["sendfile"](t, reader, 0)
+	require.Contains(t, []string{"first", "firstnext"}, copied)
+	content, err := io.ReadAll(reader)
+	if err == nil {
+		require.Equal(t, "firstnext", string(content))
+	} else {
+		require.ErrorIs(t, err, unix.EIO)
+	}
+	knownbug.ExpectIntermittentFailure(t, "reads-5", err != nil || copied == "first", "a reader missed a saved append")
+}
