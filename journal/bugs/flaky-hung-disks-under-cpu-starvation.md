@@ -11,5 +11,6 @@
 - **Failed attempt.** Excluding starvation from latencies too passed 21 of 21 cases under the race detector, but made 278 attempts on slow
   nodes, where 240 are necessary and 269 allowed.
 - **Cost.** None measured: 253 to 255 attempts under congestion, as before.
-- **Remains.** Under the race detector, with 24 to 70 busy loops on two cores, 2 of 27 cases still exceed the limit.
-- **Test.** `TestSlowAcknowledgementsDoNotProlongTheWaitForAHungNode`
+- **Remains.** If every first acknowledgement takes over about 1.5 s, no call makes a trial in time, so no node is known to be hung. Under the race
+  detector, with 24 to 70 busy loops on two cores of a loaded machine, 10 of 38 cases failed.
+- **Test.** `TestSlowAcknowledgementsDoNotProlongTheWaitForAHungNode`, and the expected failure `TestCPUStarvationDoesNotDelayTheFirstTrial`

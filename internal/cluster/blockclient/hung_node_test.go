@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func TestSlowAcknowledgementsDoNotProlongTheWaitForAHungNode(t *testing.T) {
@@ -24,4 +25,18 @@ func TestSlowAcknowledgementsDoNotProlongTheWaitForAHungNode(t *testing.T) {
 	tracker.recordHang(running.node.ID, now)
 	q.hedgeLateAttempts(now.Add(recheckInterval))
 	require.True(t, running.isHedged)
+}
+
+func TestCPUStarvationDoesNotDelayTheFirstTrial(t *testing.T) {
+	cluster := newFakeCluster(t, placement.CopyCount, longTimeout)
+	q := &quorum{
+		operation: operation{requiredCount: placement.CopyCount, tracker: cluster.client.puts},
+		client:    cluster.client, clusterMap: cluster.Map(),
+	}
+	q.recordResult(&attempt{
+		node: q.clusterMap.GetStorageNode(1), mapVersion: q.clusterMap.Version(),
+		startTime: time.Now().Add(-3 * time.Second), observedAge: probeDelay,
+	})
+	knownbug.ExpectFailure(t, "flaky-hung-disks", q.getLateDelay() > minStalledDelay,
+		"a latency that is mostly CPU starvation delays the trial beyond minStalledDelay")
 }
