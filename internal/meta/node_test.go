@@ -203,11 +203,17 @@ func TestBackupExcludesWhatFollowsItsTime(t *testing.T) {
 			&backuppb.HoldRequest{ShardId: 1, BackupId: 1})
 		require.NoError(t, err)
 	}
-	page, _, err := backuppb.Read.Call(ctx, endpoint.Pool, prepared.Address,
-		&backuppb.ReadRequest{ShardId: 1, BackupId: 1}, nil)
-	require.NoError(t, err)
+	var keys [][]byte
+	for request := (&backuppb.ReadRequest{ShardId: 1, BackupId: 1}); ; request.AfterKey = keys[len(keys)-1] {
+		page, _, err := backuppb.Read.Call(ctx, endpoint.Pool, prepared.Address, request, nil)
+		require.NoError(t, err)
+		if len(page.Keys) == 0 {
+			break
+		}
+		keys = append(keys, page.Keys...)
+	}
 	for name, expected := range map[string]bool{"before-the-cut": true, "after-the-cut": false} {
-		require.Equal(t, expected, slices.ContainsFunc(page.Keys, func(key []byte) bool {
+		require.Equal(t, expected, slices.ContainsFunc(keys, func(key []byte) bool {
 			return bytes.HasSuffix(key, []byte(name))
 		}), name)
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,8 +31,10 @@ func TestKernelIdentity(t *testing.T) {
 		testMountOnAFileSurvivesOpensFromAnotherNamespace,
 		testMountOnAFileAfterASaveFromAnotherNamespace,
 		testUncoveredPathOfAMountPointKeepsWholeVersions,
+		testCoverInADirectoryThatIsBoundOntoItselfSurvivesASave,
 		testOverlayOpensAFileWithOPath,
 		testRepeatedLinksKeepTheDescriptorPath,
+		testLinkAfterUnlinkOfARemoteLinkKeepsTheDescriptorPath,
 		testRenamesOntoAContestedDirectorySucceed,
 		testOverlayCopiesUpAFileThatItHasRead,
 		testRenamedFIFOKeepsItsPeers,
@@ -112,6 +115,13 @@ func testUncoveredPathOfAMountPointKeepsWholeVersions(t *testing.T, f fixture) {
 	require.Equal(t, "7\nsecond\nfirst\n", output)
 }
 
+func testCoverInADirectoryThatIsBoundOntoItselfSurvivesASave(t *testing.T, f fixture) {
+	output := runInMountNamespace(t, t.TempDir(), `
+		echo first > "$2/config"; echo cover > cover; mount --bind "$1" "$1"; mount --bind cover "$1/config"
+		echo second > "$2/config"; cat "$1/config" "$1/config"`, f.a, f.b)
+	require.Equal(t, "cover\ncover\n", output)
+}
+
 func testOverlayOpensAFileWithOPath(t *testing.T, f fixture) {
 	saveFile(t, f.a+"/file", "lower\n")
 	output := runInMountNamespace(t, t.TempDir(), `
@@ -127,6 +137,14 @@ func testRepeatedLinksKeepTheDescriptorPath(t *testing.T, f fixture) {
 	require.Equal(t, f.a+"/input\n", runShell(t, f.a, `
 		echo saved > "$1/input"; exec 3< input; ln input staged; unlink staged; ln input staged
 		readlink /proc/self/fd/3`, f.b))
+}
+
+func testLinkAfterUnlinkOfARemoteLinkKeepsTheDescriptorPath(t *testing.T, f fixture) {
+	path, isMarkedDeleted := strings.CutSuffix(runShell(t, f.a, `
+		echo saved > "$1/input"; exec 3< input; ln "$1/input" "$1/staged"; unlink staged; ln input staged
+		readlink -n /proc/self/fd/3`, f.b), " (deleted)")
+	require.Equal(t, f.a+"/input", path)
+	knownbug.ExpectFailure(t, "copies-8", isMarkedDeleted, "the path of a linked file ends in (deleted)")
 }
 
 func testRenamesOntoAContestedDirectorySucceed(t *testing.T, f fixture) {

@@ -11,9 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
-	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 func TestRepeatedOpenThatLeavesTheMountDoesNotAffectTheNextOpen(t *testing.T) {
@@ -43,8 +41,7 @@ func TestRepeatedOpenThatLeavesTheMountDoesNotAffectTheNextOpen(t *testing.T) {
 }
 
 func TestCachedEntryDoesNotFailCallsInARenamedWorkingDirectory(t *testing.T) {
-	enableEntryCache := func(_ localcluster.Node, file *config.File) { file.Mount.EntryCache = true }
-	f := newFixture(t, testcluster.Start(t, testcluster.Options{MountCount: 2, Configure: enableEntryCache}))
+	f := startEntryCacheFixture(t)
 	a, b := f.getPaths("run")
 	require.NoError(t, os.Mkdir(b, 0o755))
 	saveFile(t, b+"/input", "input")
@@ -64,8 +61,7 @@ func TestCachedEntryDoesNotFailCallsInARenamedWorkingDirectory(t *testing.T) {
 
 func TestDelayedLookupReplyLeadsToNoMovedDirectory(t *testing.T) {
 	requirePrograms(t, "strace")
-	enableEntryCache := func(_ localcluster.Node, file *config.File) { file.Mount.EntryCache = true }
-	f := newFixture(t, testcluster.Start(t, testcluster.Options{MountCount: 2, Configure: enableEntryCache}))
+	f := startEntryCacheFixture(t)
 	parent := int(openFile(t, f.a, unix.O_PATH).Fd())
 	mountProcess, err := f.GetPID(f.getMountNode(0))
 	require.NoError(t, err)

@@ -93,7 +93,7 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 	ctx, parent, err := fs.beginPathRequest(header)
 	defer ctx.finish()
 	previous := fs.finishPathWalk(threadID(header.Pid), requestVersionNode)
-	if err := cmp.Or(err, fs.expireEntry(header, dentryKey{parent, name}, previous)); err != nil {
+	if err != nil {
 		return fs.toStatus(err)
 	}
 	if err := fs.files.CheckUnlink(ctx, parent.inode.number, name); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"syscall"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/leasecache"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
@@ -73,14 +75,17 @@ func (fs *fileSystem) verifyAncestors(ctx context.Context, header *fuse.InHeader
 	return nil
 }
 
-// confirmGrantAfterCall confirms the grant that thread is about to receive once thread has exited or waits in
-// another system call. It may never send a further request, and an unconfirmed grant becomes overdue.
+// confirmGrantAfterCall confirms the grant that thread is about to receive once thread has exited, computes, or waits
+// in another system call. It may never send a further request, and an unconfirmed grant becomes overdue.
 func (fs *fileSystem) confirmGrantAfterCall(thread threadID) {
+	const roundingTicks = 1
 	call := systemcall.Wait(int(thread))
+	getInitialTicks := sync.OnceValue(func() int64 { return procfs.ReadUserTicks(thread) })
 	fs.entries.ConfirmWhen(entrycache.Thread(thread), func() bool {
 		unknown, current := systemcall.Call{}, systemcall.Read(int(thread))
 		return call != unknown && current != unknown && current != call ||
-			errors.Is(unix.Kill(int(thread), 0), unix.ESRCH)
+			procfs.HasExited(thread) || procfs.IsZombie(thread) ||
+			getInitialTicks()+roundingTicks < procfs.ReadUserTicks(thread)
 	})
 }
 
@@ -97,7 +102,7 @@ func (fs *fileSystem) grantEntryTimeout(
 	return fs.entries.Grant(lookupStart, key, min(leaseRemaining, parent.LeaseRemaining))
 }
 
-// expireEntry fails with ESTALE if that lets a rename or rmdir of the entry at
+// expireEntry fails with ESTALE if that lets a rename of the entry at
 // a dentry key skip the wait for the kernel's timeout. The kernel repeats a call only
 // once, so the repetition waits even if the entry has a new grant by then.
 func (fs *fileSystem) expireEntry(header *fuse.InHeader, at dentryKey, previous threadState) error {

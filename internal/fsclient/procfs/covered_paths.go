@@ -66,10 +66,14 @@ func (n MountNamespace) FindCoverage(device uint64, filePath string) Coverage {
 	for _, mount := range mounts {
 		relativePath, isInside := strings.CutPrefix(filePath, strings.TrimSuffix(mount.Root, "/")+"/")
 		if isInside && unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == device {
+			visiblePath := path.Join(mount.Mountpoint, relativePath)
 			hasCover := slices.ContainsFunc(mounts, func(child *mountinfo.Info) bool {
-				return child.Parent == mount.ID && child.Mountpoint == path.Join(mount.Mountpoint, relativePath)
+				return child.Parent == mount.ID && child.Mountpoint == visiblePath
 			})
-			isCovered, isExposed = isCovered || hasCover, isExposed || !hasCover
+			hasCoveredAncestor := slices.ContainsFunc(mounts, func(child *mountinfo.Info) bool {
+				return child.Parent == mount.ID && strings.HasPrefix(visiblePath, child.Mountpoint+"/")
+			})
+			isCovered, isExposed = isCovered || hasCover, isExposed || !hasCover && !hasCoveredAncestor
 		}
 		// After chroot, the table omits the mount that contains the new root.
 		isCovered = isCovered || strings.HasSuffix(filePath, mount.Mountpoint) &&

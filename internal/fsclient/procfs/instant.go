@@ -57,14 +57,30 @@ func ReadInstant() (instant Instant) {
 // ReadStart returns when process started, or the zero Instant if it has exited. It
 // takes the exec lock.
 func ReadStart(process ThreadID) Instant {
-	const startTimeIndex = 19 // Counted from the field after the command name.
-	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process))
-	fields := bytes.Fields(line[bytes.LastIndexByte(line, ')')+1:])
-	if len(fields) <= startTimeIndex {
+	const startTimeIndex = 19
+	tick, isFound := readStatField(fmt.Sprintf("/proc/%d/stat", process), startTimeIndex)
+	if !isFound {
 		return Instant{}
 	}
-	tick, _ := strconv.ParseInt(string(fields[startTimeIndex]), 10, 64)
 	return Instant{Tick: tick, LastID: process}
+}
+
+// ReadUserTicks returns the time that thread has run in user mode, or 0 if it has exited. It takes the exec lock.
+func ReadUserTicks(thread ThreadID) int64 {
+	const userTimeIndex = 11
+	ticks, _ := readStatField(fmt.Sprintf("/proc/%d/task/%[1]d/stat", thread), userTimeIndex)
+	return ticks
+}
+
+// readStatField returns a number of the stat file at path. index counts from the field after the command name.
+func readStatField(path string, index int) (value int64, isFound bool) {
+	line, _ := os.ReadFile(path)
+	fields := bytes.Fields(line[bytes.LastIndexByte(line, ')')+1:])
+	if len(fields) <= index {
+		return 0, false
+	}
+	value, _ = strconv.ParseInt(string(fields[index]), 10, 64)
+	return value, true
 }
 
 // IsRunning reports whether the process for which ReadStart returned start has not exited. It takes the exec lock.

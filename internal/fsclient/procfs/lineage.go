@@ -66,6 +66,11 @@ func IsExiting(thread ThreadID) bool {
 		func(field string) bool { return bytes.Contains(status, []byte(field)) })
 }
 
+// IsZombie reports whether thread has exited and awaits its parent.
+func IsZombie(thread ThreadID) bool {
+	return bytes.Contains(readProcessFile(thread, "status"), []byte("\nState:\tZ"))
+}
+
 // ReadAncestor describes the process of thread. It takes the exec lock.
 func ReadAncestor(thread ThreadID) Ancestor {
 	status := readStatus(thread)

@@ -58,17 +58,15 @@ type historyTrimmer struct {
 
 // getSpaceDeficits returns how many logical bytes the nodes lack of
 // lowSpacePercent: as one pool, and if the copies of a block need different failure
-// domains. It ignores space that other programs use on the same disks. A node that
-// is down but not out counts, so that an outage costs no history, unless the cluster is full even so.
+// domains. It ignores space that other programs use on the same disks.
 func (h health) getSpaceDeficits() (pooledBytes, domainBytes, capacityBytes int64) {
-	var counted health
+	counted := h.selectHistoryNodes()
 	var totalBytes, availableBytes uint64
 	getTotalBytes := func(storage storageHealth) uint64 {
 		return storage.report.GetUsedBytes() + storage.getAvailableBytes()
 	}
-	for _, storage := range h.storage {
-		if hasWeight(storage.node) && (storage.isUp || storage.isReportMissing() || !h.clusterMap.GetIsFull()) {
-			counted.storage = append(counted.storage, storage)
+	for _, storage := range counted.storage {
+		if hasWeight(storage.node) {
 			totalBytes, availableBytes = totalBytes+getTotalBytes(storage), availableBytes+storage.getAvailableBytes()
 		}
 	}
@@ -78,6 +76,21 @@ func (h health) getSpaceDeficits() (pooledBytes, domainBytes, capacityBytes int6
 	return getDeficit(totalBytes, availableBytes) / placement.CopyCount,
 		getDeficit(counted.sumStorableBytes(getTotalBytes), counted.sumStorableBytes(storageHealth.getAvailableBytes)),
 		int64(totalBytes / placement.CopyCount)
+}
+
+// selectHistoryNodes returns the nodes whose space history may use. A node that is down but not out counts, so
+// that an outage costs no history, unless writes lack space on the running nodes.
+func (h health) selectHistoryNodes() health {
+	var running health
+	for _, storage := range h.storage {
+		if storage.isUp || storage.isReportMissing() {
+			running.storage = append(running.storage, storage)
+		}
+	}
+	if freeBytes, reserveBytes := running.getFreeSpace(); freeBytes < reserveBytes || h.clusterMap.GetIsFull() {
+		return running
+	}
+	return h
 }
 
 func (h health) isSpaceLow() bool {

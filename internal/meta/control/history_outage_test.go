@@ -20,6 +20,16 @@ func TestFreeSpaceOfADownNodeDoesNotKeepAFullClusterFromTrimming(t *testing.T) {
 	require.True(t, trimmer.canEndFullness(current))
 }
 
+func TestFullRunningNodesTrimWhileDownNodesPreventTheFullMark(t *testing.T) {
+	current := makeSpaceHealth(990, 10, 10, 10, 1000, 1000, 1000)
+	for index := 3; index < 6; index++ {
+		current.storage[index].isUp, current.storage[index].report.UsedBytes = false, 0
+	}
+	var trimmer historyTrimmer
+	excessBytes, _ := trimmer.planTrim(current, 0)
+	require.EqualValues(t, 140, excessBytes)
+}
+
 func TestFullNodeThatRunsAloneCostsNoHistory(t *testing.T) {
 	for _, hasReported := range []bool{false, true} {
 		current := makeSpaceHealth(100, 0, 900, 900, 900, 900, 900)
