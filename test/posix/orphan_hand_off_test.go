@@ -29,7 +29,7 @@ wait_for_resume()`)
 	writer.resumeProgram()
 	writer.waitForExit()
 	knownbug.ExpectFailure(t, "realuse-5", line == "old", "a descendant read the saved version")
-	require.Equal(t, "header\n", loadFile(t, f.b+"/table"))
+	require.Equal(t, "header\nrow\n", loadFile(t, f.b+"/table"))
 }
 
 // The orphan has the writer's process group, and starts between its last write and its child.
