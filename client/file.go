@@ -266,7 +266,8 @@ func (f *File) ReadDir(limit int) ([]fs.DirEntry, error) {
 
 // Sync saves the working copy as a new version. When it returns nil, every block
 // is on three nodes and every later open sees this version or a newer one. After
-// a failure the previous version stays intact, and the File cannot save again.
+// a failure the File cannot save again. The previous version stays, unless a commit
+// that timed out has taken effect.
 func (f *File) Sync() error {
 	return f.wrapError("sync", f.useHandle(func() error { return f.handle.Sync(f.ctx) }))
 }

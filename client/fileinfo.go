@@ -11,7 +11,7 @@ import (
 
 // Attributes is what the Sys method of this package's fs.FileInfo values returns.
 type Attributes struct {
-	// Inode is never reused, and equals st_ino in a mount.
+	// Inode equals st_ino in a mount. Only the restore of a backup reuses one.
 	Inode     uint64 `json:"inode"`
 	UID       uint32 `json:"uid"`
 	GID       uint32 `json:"gid"`

@@ -29,6 +29,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // acknowledgements records the stamp that each block must at least have.
@@ -256,6 +257,22 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 			store.requireBlocks(4, blocks...)
 		})
 	}
+}
+
+func TestRebuildCountsNoDamagedCopy(t *testing.T) {
+	disk := vfs.NewMem()
+	store := openStore(t, Options{FS: disk})
+	written := storagetest.MakeBlock(1, 1000)
+	store.putBlocks(1, written)
+	store.reopen(func() {
+		storagetest.FlipBit(t, disk, testDirectory, written.Data[:500], 999)
+		require.NoError(t, disk.RemoveAll(store.getIndexPath()))
+	})
+	info, err := store.Lookup(written.Hash)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "journal-6", !info.Corrupt, "a damaged copy counts until something reads it")
+	_, err = store.Read(t.Context(), written.Hash, 0, 0)
+	fserrtest.RequireKind(t, err, fserr.Corrupt)
 }
 
 func TestTruncatedSegmentMarksItsLostBlocks(t *testing.T) {
