@@ -271,7 +271,7 @@ func TestRebuildCountsNoDamagedCopy(t *testing.T) {
 	info, err := store.Lookup(written.Hash)
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, "journal-6", !info.Corrupt, "a damaged copy counts until something reads it")
-	_, err = store.Read(t.Context(), written.Hash, 0, 0)
+	_, err = store.Verify(written.Hash)
 	fserrtest.RequireKind(t, err, fserr.Corrupt)
 }
 
