@@ -5,7 +5,7 @@
 **Symptom.** With two writers on each of two mounts, about one run of 4 s in three lost rows or corrupted the database.
 
 **Cause.** That of locks-8, for the `-shm` file. Two of the tester's runs lost one row without a detected second view, but that check
-missed short overlaps. With a check inside the mount, at each grant, 34 of 150 runs had two views. Exactly those failed, and two of
+missed short overlaps. With a check inside the mount, at each grant, 45 of 180 runs had two views. Exactly those failed, and two of
 them lost one row each.
 
 Reading the code gave a second cause: an open of the log during the mount's takeover got a working copy of its own. No run showed it
