@@ -247,24 +247,16 @@ func (p *pastAccessChecker) checkLastAncestors(
 	if err := p.checkLastNameInTree(last); !errors.Is(err, syscall.EACCES) || isDeleted || p.listTreeInodes == nil {
 		return err
 	}
-	return p.checkNameOutsideTree(ctx, entry)
+	return p.checkNameOutsideTree(entry)
 }
 
-// checkNameOutsideTree returns EACCES unless the user can reach the file of entry under another name. If the
-// search is inconclusive, users can still undo the removal of a hard link from a directory of their own.
-func (p *pastAccessChecker) checkNameOutsideTree(ctx context.Context, entry pastEntry) error {
+// checkNameOutsideTree returns EACCES unless the search finds a name of the file of entry that the user can reach.
+func (p *pastAccessChecker) checkNameOutsideTree(entry pastEntry) error {
 	inodes, err := p.listReachableInodes()
-	if _, isReachable := inodes[entry.getInode()]; isReachable {
-		return nil
+	if _, isReachable := inodes[entry.getInode()]; isReachable || err == nil || errors.Is(err, errSearchLimit) {
+		return denyUnless(isReachable)
 	}
-	if !errors.Is(err, errSearchLimit) {
-		return cmp.Or[error](err, syscall.EACCES)
-	}
-	directory, err := p.client.meta.GetState(ctx, entry.directory)
-	if err != nil {
-		return err
-	}
-	return denyUnless(p.client.isOwnerOrRoot(directory) && entry.span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED)
+	return err
 }
 
 // checkLastNameInTree returns EACCES unless the file last is in the restored tree, or was deleted from it.

@@ -7,16 +7,19 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // maxSearchedEntries bounds the time and the memory of listReachableInodes.
-const maxSearchedEntries = 100_000
+var maxSearchedEntries = 100_000
 
 var errSearchLimit = errors.New("the search has reached maxSearchedEntries")
 
 // listReachableInodes returns the inodes that the user can reach now, those nearest to the directory start
 // first, because a file does not record its names. With errSearchLimit, the result is partial.
 func (w *treeWalk) listReachableInodes(ctx context.Context, start ids.Inode) (map[ids.Inode]struct{}, error) {
+	// The user may be allowed to search a directory but not to list it.
+	rootWalk := w.client.WithUser(User{}).newTreeWalk()
 	var mutex sync.Mutex
 	inodes := make(map[ids.Inode]struct{})
 	var visitNode func(context.Context, treeNode) error
@@ -27,8 +30,8 @@ func (w *treeWalk) listReachableInodes(ctx context.Context, start ids.Inode) (ma
 		switch {
 		case inodeCount > maxSearchedEntries:
 			return errSearchLimit
-		case isNew:
-			return ignoreUnreachable(w.visitChildren(ctx, node, visitNode))
+		case isNew && w.client.checkAccess(node.state, namespacepb.AccessExecute) == nil:
+			return ignoreUnreachable(rootWalk.visitChildren(ctx, node, visitNode))
 		default:
 			return nil
 		}

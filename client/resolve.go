@@ -169,6 +169,9 @@ func (c *Client) resolveCurrentState(ctx context.Context, path string, policy li
 		if state, err = c.meta.GetState(ctx, state.GetInode()); err != nil || state.Attributes.LinkCount > 0 {
 			return state, err
 		}
+		if state.GetInode() == c.root.inode {
+			return metaclient.State{}, syscall.ENOENT
+		}
 	}
 }
 

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -32,8 +31,13 @@ func (t *treeRestore) restrictCopy(source treeNode, ancestors privateAncestors) 
 	file := source.state.Attributes.ToFile()
 	for _, past := range ancestors.source {
 		isAsPrivate := func(present *namespacepb.Attributes) bool {
-			if present.Inode == past.Inode {
+			if present.Inode == past.Inode && present.Uid == past.Uid && present.Gid == past.Gid &&
+				slices.Equal(present.ToFile().ACL.WithMode(0), past.ToFile().ACL.WithMode(0)) {
 				return present.Mode&^past.Mode&searchBits == 0
+			}
+			hasNewOwner := !slices.Contains([]uint32{0, past.Uid, t.client.caller.Uid}, present.Uid)
+			if present.Inode == past.Inode && hasNewOwner {
+				return false
 			}
 			restricted := present.ToFile().RestrictToSearchers(past.ToFile())
 			owner := &namespacepb.Caller{Uid: present.Uid, Gid: present.Gid, CheckPermissions: true}
@@ -48,14 +52,11 @@ func (t *treeRestore) restrictCopy(source treeNode, ancestors privateAncestors) 
 	return source
 }
 
-// readPrivateAncestors returns no ancestors of source if destinationPath is outside its directory: as with
-// cp, the user has then chosen the readers.
 func (t *treeRestore) readPrivateAncestors(
 	ctx context.Context, source treeNode, destinationPath string,
 ) (ancestors privateAncestors, err error) {
 	c := t.client
-	sourceDirectory, _ := path.Split(path.Clean("/" + source.path.String()))
-	if t.sourceEntry.span != nil && strings.HasPrefix(path.Clean("/"+destinationPath), sourceDirectory) {
+	if t.sourceEntry.span != nil {
 		if ancestors.source, err = t.listPrivatePastAncestors(ctx, source.state.GetInode()); !isEndOfAncestors(err) {
 			return ancestors, err
 		}

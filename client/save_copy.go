@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
@@ -45,11 +46,23 @@ func (c *Client) SaveCopy(ctx context.Context, file filecopy.File, contents io.R
 	switch {
 	case err != nil:
 	case save.needsNewInode(existing):
-		err = save.saveNewFile(ctx, writeContents)
+		err = save.saveNewFile(ctx, existing, writeContents)
 	default:
 		err = save.overwriteFile(ctx, existing, writeContents)
 	}
 	return byteCount, wrapPathError("save", file.Path, err)
+}
+
+// BindDirectory is for Vulcan's put command. It returns a client that resolves path, and the paths that begin
+// with it, from the directory that path names now. The result is not valid for other paths.
+func (c *Client) BindDirectory(ctx context.Context, path string) (*Client, error) {
+	directory, err := c.resolvePath(ctx, path+"/.", followLink)
+	if err != nil {
+		return nil, wrapPathError("open", path, err)
+	}
+	bound := *c
+	bound.root = pathRoot{inode: directory.GetInode(), prefix: strings.TrimRight(path, "/")}
+	return &bound, nil
 }
 
 // lookupExisting returns the zero state if the entry does not exist.
@@ -109,7 +122,7 @@ func (s *copySave) describeCopy(directory *namespacepb.Attributes, uid, gid uint
 }
 
 // saveNewFile gives the file its name only when it is complete, so a failure has no final name to remove.
-func (s *copySave) saveNewFile(ctx context.Context, writeContents func(*File) error) error {
+func (s *copySave) saveNewFile(ctx context.Context, replaced metaclient.State, writeContents func(*File) error) error {
 	c := s.client
 	directory, err := c.meta.GetDirectoryPermissions(ctx, s.entry.directory)
 	if err != nil {
@@ -137,7 +150,11 @@ func (s *copySave) saveNewFile(ctx context.Context, writeContents func(*File) er
 	}
 	if err == nil {
 		present := created.Attributes.ToFile()
-		err = s.finishAttributes(ctx, created, s.describeCopy(directory.Attributes, present.UID, present.GID))
+		final := s.describeCopy(directory.Attributes, present.UID, present.GID)
+		if isRegularFile(replaced) && !s.IsReadableByAll() {
+			final = final.KeepACLRestrictions(replaced.Attributes.ToFile())
+		}
+		err = s.finishAttributes(ctx, created, final)
 	}
 	if err != nil {
 		return err
@@ -193,7 +210,7 @@ func (s *copySave) closeWithAttributes(ctx context.Context, output *File) error 
 	}
 	present := existing.Attributes.ToFile()
 	final := s.describeCopy(directory.Attributes, present.UID, present.GID)
-	if s.Permissions&0o044 == 0o044 {
+	if s.IsReadableByAll() {
 		// Everyone can read the source, so the file keeps its ACL and its readers.
 		final.ACL, final.Mode = present.ACL, final.Mode|present.Mode&0o044
 	}
@@ -202,6 +219,11 @@ func (s *copySave) closeWithAttributes(ctx context.Context, output *File) error 
 			return fmt.Errorf("%w: the file has another owner, and more readers than the source", syscall.EPERM)
 		}
 		return output.Close()
+	}
+	if !s.IsReadableByAll() {
+		final = final.KeepACLRestrictions(present)
+	} else if final.Mode&^present.Mode&syscall.S_IWGRP != 0 {
+		final.ACL = final.ACL.RevokeNamedAccess(posix.Write) // The present mask withholds it.
 	}
 	if err := c.restrictReaders(ctx, final, existing); err != nil {
 		return err

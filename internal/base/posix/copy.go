@@ -88,6 +88,60 @@ func (file File) RestrictReaders(source File) File {
 	return file
 }
 
+// KeepACLRestrictions returns file, which has the permissions of a new copy, as it must be to replace existing.
+// It has no ACL entry that existing lacks, and no named entry gives access that existing or file withholds.
+func (file File) KeepACLRestrictions(existing File) File {
+	inherited := file.ACL
+	if !existing.ACL.hasMask() {
+		file.Mode, file.ACL = file.Mode&(inherited.RestrictMode(file.Mode)|existing.Mode), nil
+		return file
+	}
+	mask, existingMask := Access(file.Mode>>groupShift)&allAccess, Access(existing.Mode>>groupShift)&allAccess
+	unnamedAccess := mask | Access(file.Mode>>otherShift)&allAccess
+	var entries []ACLEntry
+	for index := range existing.ACL.countEntries() {
+		entry := existing.ACL.getEntry(index)
+		inheritedAccess, isInherited := inherited.findAccess(entry.Tag, entry.ID)
+		if entry.Tag&namedTags != 0 {
+			if !isInherited && entry.Access.includes(unnamedAccess) {
+				continue // The entry restricts nobody.
+			}
+			entry.Access &= inheritedAccess &^ (mask &^ existingMask)
+		} else if isInherited {
+			entry.Access &= inheritedAccess
+		}
+		entries = append(entries, entry)
+	}
+	file.ACL = EncodeACL(entries...).WithMode(file.Mode)
+	if !slices.ContainsFunc(entries, func(entry ACLEntry) bool { return entry.Tag&namedTags != 0 }) {
+		file.Mode, file.ACL = file.ACL.RestrictMode(file.Mode), nil
+	}
+	return file
+}
+
+func (acl ACL) findAccess(tag Tag, id uint32) (access Access, isFound bool) {
+	for index := range acl.countEntries() {
+		if entry := acl.getEntry(index); entry.Tag == tag && (tag&namedTags == 0 || entry.ID == id) {
+			return entry.Access, true
+		}
+	}
+	return 0, false
+}
+
+// RevokeNamedAccess returns acl without access in its named entries.
+func (acl ACL) RevokeNamedAccess(access Access) ACL {
+	if len(acl) == 0 {
+		return nil
+	}
+	entries := make([]ACLEntry, acl.countEntries())
+	for index := range entries {
+		if entries[index] = acl.getEntry(index); entries[index].Tag&namedTags != 0 {
+			entries[index].Access &^= access
+		}
+	}
+	return EncodeACL(entries...)
+}
+
 // IsSearchableByAll reports whether the directory file lets every user search it.
 func (file File) IsSearchableByAll() bool {
 	const searchBits = syscall.S_IXGRP | syscall.S_IXOTH

@@ -24,6 +24,11 @@ type File struct {
 	IsStream bool
 }
 
+// IsReadableByAll reports whether every user can read the source.
+func (f File) IsReadableByAll() bool {
+	return f.Permissions&0o044 == 0o044
+}
+
 // RestrictToAnyGroup returns the part of permissions that gives nobody more access under another group.
 func RestrictToAnyGroup(permissions fs.FileMode) fs.FileMode {
 	common := permissions >> 3 & permissions & 0o7

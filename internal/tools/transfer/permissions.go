@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"strings"
 	"syscall"
@@ -64,10 +66,8 @@ func hasIntendedGroup(ctx context.Context, to volume, copyPath string, info fs.F
 	return err == nil && parent.Mode()&fs.ModeSetgid != 0 && getGroup(parent) == getGroup(info)
 }
 
-// keepGroup gives a copy that was created with RestrictToAnyGroup(permissions) its source's group gid
-// and the rest of permissions, if the user can set that group.
-func keepGroup(ctx context.Context, to volume, copyPath string, permissions fs.FileMode, gid uint32) error {
-	withheld := permissions &^ filecopy.RestrictToAnyGroup(permissions)
+// keepGroup gives a copy its source's group gid and the permissions withheld, if the user can set that group.
+func keepGroup(ctx context.Context, to volume, copyPath string, withheld fs.FileMode, gid uint32) error {
 	if withheld == 0 {
 		return nil
 	}
@@ -83,6 +83,37 @@ func keepGroup(ctx context.Context, to volume, copyPath string, permissions fs.F
 		return err
 	}
 	return to.Chmod(ctx, copyPath, info.Mode()|withheld)
+}
+
+// checkReplaceable respects write protection, except on the user's own earlier copy of a read-only source.
+func (v localVolume) checkReplaceable(file filecopy.File, existing fs.FileInfo) error {
+	// Some file systems store only whole seconds.
+	if file.Permissions&0o200 == 0 && v.IsOwnedByUser(existing) &&
+		existing.ModTime().Unix() == file.ModificationTime.Unix() {
+		return nil
+	}
+	if err := unix.Faccessat(unix.AT_FDCWD, file.Path, unix.W_OK, unix.AT_EACCESS); errors.Is(err, unix.EACCES) {
+		return &fs.PathError{Op: "save", Path: file.Path, Err: err}
+	}
+	return nil
+}
+
+// keepACLRestrictions sets the ACL of temporary, which will replace the file existing at existingPath. It returns
+// the part of permissions that temporary may get.
+func (v localVolume) keepACLRestrictions(
+	ctx context.Context, temporary *os.File, permissions fs.FileMode, existingPath string, existing fs.FileInfo,
+) (fs.FileMode, error) {
+	existingACL, existingErr := readACL(ctx, v, existingPath, posix.AccessACLXattr)
+	inheritedACL, err := readACL(ctx, v, temporary.Name(), posix.AccessACLXattr)
+	if err = cmp.Or(existingErr, err); err != nil || len(existingACL)+len(inheritedACL) == 0 {
+		return permissions, err
+	}
+	final := posix.File{Mode: uint32(permissions), ACL: inheritedACL}.
+		KeepACLRestrictions(posix.File{Mode: uint32(existing.Mode().Perm()), ACL: existingACL})
+	if err := unix.Fsetxattr(int(temporary.Fd()), posix.AccessACLXattr, final.ACL.WithMode(0o600), 0); err != nil {
+		return 0, fmt.Errorf("set the ACL of %q: %w", existingPath, err)
+	}
+	return fs.FileMode(final.Mode), nil
 }
 
 func (localVolume) GetXattr(_ context.Context, path, name string) ([]byte, error) {

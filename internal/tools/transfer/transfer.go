@@ -87,7 +87,7 @@ func GetStream(ctx context.Context, cluster *client.Client, source string, desti
 }
 
 type copier struct {
-	from, to volume
+	from volume
 	// destination is the argument of the command.
 	destination string
 	options     Options
@@ -110,8 +110,13 @@ func copyPaths(
 		return client.CopyResult{}, fmt.Errorf("%d sources need a directory as the destination, and %q is not one",
 			len(sources), destination)
 	}
+	if isIntoDirectory {
+		if to, destination, err = to.BindDirectory(ctx, destination); err != nil {
+			return client.CopyResult{}, err
+		}
+	}
 	c := &copier{
-		from: from, to: to, destination: destination, options: options, pool: forkjoin.NewPool(options.Parallelism),
+		from: from, destination: destination, options: options, pool: forkjoin.NewPool(options.Parallelism),
 	}
 	err = c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		sourcesByTarget := make(map[string]string)
@@ -135,7 +140,7 @@ func copyPaths(
 				c.sourcesByFile = new(sync.Map)
 			}
 			sourcesByTarget[target] = source
-			copies = append(copies, func() error { return c.copyEntry(ctx, source, target, info) })
+			copies = append(copies, func() error { return c.copyEntry(ctx, to, source, target, info) })
 		}
 		for _, copySource := range copies {
 			group.Go(copySource)
@@ -151,7 +156,7 @@ func newCollisionError(first, second, destination string) error {
 	return fmt.Errorf("the sources %q and %q would both be copied to %q", first, second, destination)
 }
 
-func (c *copier) copyEntry(ctx context.Context, source, destination string, info fs.FileInfo) error {
+func (c *copier) copyEntry(ctx context.Context, to volume, source, destination string, info fs.FileInfo) error {
 	if c.sourcesByFile != nil && !info.IsDir() {
 		if other, isTaken := c.sourcesByFile.LoadOrStore(path.Clean(destination), source); isTaken {
 			return newCollisionError(other.(string), source, destination)
@@ -159,18 +164,18 @@ func (c *copier) copyEntry(ctx context.Context, source, destination string, info
 	}
 	switch info.Mode().Type() {
 	case 0:
-		return c.copyFile(ctx, source, destination)
+		return c.copyFile(ctx, to, source, destination)
 	case fs.ModeDir:
-		return c.copyDirectory(ctx, source, destination, info)
+		return c.copyDirectory(ctx, to, source, destination, info)
 	case fs.ModeSymlink:
-		return c.copySymlink(ctx, source, destination)
+		return c.copySymlink(ctx, to, source, destination)
 	default:
 		return fmt.Errorf("%q has the mode %s: only files, directories and symbolic links can be copied",
 			source, info.Mode())
 	}
 }
 
-func (c *copier) copyFile(ctx context.Context, source, destination string) error {
+func (c *copier) copyFile(ctx context.Context, to volume, source, destination string) error {
 	file, err := c.from.OpenStream(ctx, source)
 	if err != nil {
 		return err
@@ -188,7 +193,7 @@ func (c *copier) copyFile(ctx context.Context, source, destination string) error
 	if err != nil {
 		return err
 	}
-	byteCount, err := c.to.SaveCopy(ctx, filecopy.File{
+	byteCount, err := to.SaveCopy(ctx, filecopy.File{
 		Path: destination, Permissions: permissions, GID: getGroup(info), ModificationTime: info.ModTime(),
 		IsArgument: destination == c.destination,
 	}, contents)
@@ -200,30 +205,30 @@ func (c *copier) copyFile(ctx context.Context, source, destination string) error
 	return nil
 }
 
-func (c *copier) copySymlink(ctx context.Context, source, destination string) error {
+func (c *copier) copySymlink(ctx context.Context, to volume, source, destination string) error {
 	target, err := c.from.Readlink(ctx, source)
 	if err != nil {
 		return err
 	}
-	if err = c.to.Symlink(ctx, target, destination); errors.Is(err, fs.ErrExist) {
-		err = c.replaceWithSymlink(ctx, target, destination)
+	if err = to.Symlink(ctx, target, destination); errors.Is(err, fs.ErrExist) {
+		err = c.replaceWithSymlink(ctx, to, target, destination)
 	}
 	c.fileCount.Add(1)
 	return err
 }
 
 // replaceWithSymlink never leaves destination absent.
-func (c *copier) replaceWithSymlink(ctx context.Context, target, destination string) error {
-	if existing, err := c.to.Readlink(ctx, destination); err == nil && existing == target {
+func (c *copier) replaceWithSymlink(ctx context.Context, to volume, target, destination string) error {
+	if existing, err := to.Readlink(ctx, destination); err == nil && existing == target {
 		return nil
 	}
 	temporaryPath := newTemporaryPath(destination)
-	err := c.to.Symlink(ctx, target, temporaryPath)
+	err := to.Symlink(ctx, target, temporaryPath)
 	if err == nil {
-		err = c.to.Rename(ctx, temporaryPath, destination)
+		err = to.Rename(ctx, temporaryPath, destination)
 	}
 	if err != nil {
-		_ = c.to.Unlink(context.WithoutCancel(ctx), temporaryPath) // A failure only leaves the temporary name.
+		_ = to.Unlink(context.WithoutCancel(ctx), temporaryPath) // A failure only leaves the temporary name.
 		return fmt.Errorf("replace %q: %w", destination, err)
 	}
 	return nil
@@ -235,7 +240,7 @@ func newTemporaryPath(finalPath string) string {
 	return directory + namespacepb.NewTemporaryName()
 }
 
-func (c *copier) copyDirectory(ctx context.Context, source, destination string, info fs.FileInfo) error {
+func (c *copier) copyDirectory(ctx context.Context, to volume, source, destination string, info fs.FileInfo) error {
 	if !c.options.Recursive {
 		return fmt.Errorf("%q: %w (use --recursive)", source, syscall.EISDIR)
 	}
@@ -247,58 +252,70 @@ func (c *copier) copyDirectory(ctx context.Context, source, destination string, 
 	if err != nil {
 		return err
 	}
-	finalMode, isOwnCopy, err := c.prepareDirectory(ctx, destination, permissions, getGroup(info))
+	if parent, name := path.Split(strings.TrimRight(destination, "/")); destination == c.destination && parent != "" {
+		if to, parent, err = to.BindDirectory(ctx, parent); err != nil {
+			return err
+		}
+		destination = strings.TrimRight(parent, "/") + "/" + name
+	}
+	finalMode, isOwnCopy, err := c.prepareDirectory(ctx, to, destination, permissions, getGroup(info))
 	if err != nil {
 		return err
 	}
+	if to, destination, err = to.BindDirectory(ctx, destination); err != nil {
+		return err
+	}
 	c.directoryCount.Add(1)
-	if err := c.copyChildren(ctx, source, destination, entries); err != nil || !isOwnCopy {
+	if err := c.copyChildren(ctx, to, source, destination, entries); err != nil || !isOwnCopy {
 		return err
 	}
-	if err := c.to.Chtimes(ctx, destination, time.Time{}, info.ModTime()); err != nil || permissions&0o700 == 0o700 {
+	if err := to.Chtimes(ctx, destination, time.Time{}, info.ModTime()); err != nil || permissions&0o700 == 0o700 {
 		return err
 	}
-	return c.to.Chmod(ctx, destination, finalMode)
+	return to.Chmod(ctx, destination, finalMode)
 }
 
 // prepareDirectory creates a directory unless it exists. isOwnCopy is set if it is new, or is the user's and
 // has the mode of an earlier copy of a read-only source. It then has finalMode, except that its owner can fill it.
 func (c *copier) prepareDirectory(
-	ctx context.Context, destination string, permissions fs.FileMode, gid uint32,
+	ctx context.Context, to volume, destination string, permissions fs.FileMode, gid uint32,
 ) (finalMode fs.FileMode, isOwnCopy bool, err error) {
 	ctx = context.WithoutCancel(ctx) // A repetition of a cancelled copy keeps the modes that it finds.
-	if permissions, err = applyDefaultACL(ctx, c.to, destination, permissions); err != nil {
+	restricted := filecopy.RestrictToAnyGroup(permissions)
+	if permissions, err = applyDefaultACL(ctx, to, destination, permissions); err != nil {
 		return 0, false, err
 	}
-	err = c.to.Mkdir(ctx, destination, filecopy.RestrictToAnyGroup(permissions)|0o700)
+	restricted &= permissions
+	err = to.Mkdir(ctx, destination, restricted|0o700)
 	isCreated := err == nil
 	if isCreated {
-		err = keepGroup(ctx, c.to, destination, permissions, gid)
+		err = keepGroup(ctx, to, destination, permissions&^restricted, gid)
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return 0, false, err
 	}
-	existing, err := c.to.Lstat(ctx, destination)
+	existing, err := to.Lstat(ctx, destination)
 	if err != nil {
 		return 0, false, err
 	}
 	if !existing.IsDir() {
 		return 0, false, fmt.Errorf("%q exists with the mode %s: %w", destination, existing.Mode(), syscall.ENOTDIR)
 	}
-	if restricted := filecopy.RestrictToAnyGroup(permissions); restricted != permissions &&
-		!hasIntendedGroup(ctx, c.to, destination, existing, gid) {
+	if restricted != permissions && !hasIntendedGroup(ctx, to, destination, existing, gid) {
 		permissions = restricted
 	}
 	mode := existing.Mode() &^ fs.ModeDir
 	finalMode = permissions | mode&fs.ModeSetgid
-	isOwnCopy = isCreated || permissions&0o700 != 0o700 && mode|0o700 == finalMode|0o700 && c.to.IsOwnedByUser(existing)
+	isOwnCopy = isCreated || permissions&0o700 != 0o700 && mode|0o700 == finalMode|0o700 && to.IsOwnedByUser(existing)
 	if isOwnCopy && mode != finalMode|0o700 {
-		err = c.to.Chmod(ctx, destination, finalMode|0o700)
+		err = to.Chmod(ctx, destination, finalMode|0o700)
 	}
 	return finalMode, isOwnCopy, err
 }
 
-func (c *copier) copyChildren(ctx context.Context, source, destination string, entries []fs.DirEntry) error {
+func (c *copier) copyChildren(
+	ctx context.Context, to volume, source, destination string, entries []fs.DirEntry,
+) error {
 	return c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		for _, entry := range entries {
 			if namespacepb.IsTemporaryName([]byte(entry.Name())) {
@@ -309,7 +326,7 @@ func (c *copier) copyChildren(ctx context.Context, source, destination string, e
 				if err != nil {
 					return err
 				}
-				return c.copyEntry(ctx, source+"/"+entry.Name(), destination+"/"+entry.Name(), info)
+				return c.copyEntry(ctx, to, source+"/"+entry.Name(), destination+"/"+entry.Name(), info)
 			})
 		}
 		return nil

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -24,6 +25,9 @@ type volume interface {
 	GetXattr(ctx context.Context, path, name string) ([]byte, error)
 	OpenStream(ctx context.Context, path string) (fs.File, error)
 	IsOwnedByUser(info fs.FileInfo) bool
+	// BindDirectory returns a volume and a path in it that name the directory at path, even after a symbolic
+	// link in path changes. In a cluster, they also follow renames.
+	BindDirectory(ctx context.Context, path string) (volume, string, error)
 
 	Mkdir(ctx context.Context, path string, permissions fs.FileMode) error
 	Symlink(ctx context.Context, target, path string) error
@@ -48,7 +52,22 @@ func (v clusterVolume) IsOwnedByUser(info fs.FileInfo) bool {
 	return info.Sys().(*client.Attributes).UID == v.GetUID()
 }
 
+func (v clusterVolume) BindDirectory(ctx context.Context, path string) (volume, string, error) {
+	bound, err := v.Client.BindDirectory(ctx, path)
+	return clusterVolume{bound}, path, err
+}
+
 type localVolume struct{}
+
+func (v localVolume) BindDirectory(_ context.Context, path string) (volume, string, error) {
+	directory, err := os.Stat(path)
+	// A link such as /proc/PID/root does not lead to the path that it contains.
+	resolvedPath, _ := filepath.EvalSymlinks(path)
+	if resolved, _ := os.Stat(resolvedPath); os.SameFile(directory, resolved) {
+		path = resolvedPath
+	}
+	return v, path, err
+}
 
 func (localVolume) IsOwnedByUser(info fs.FileInfo) bool {
 	return int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid()
@@ -111,6 +130,13 @@ func (v localVolume) SaveCopy(ctx context.Context, file filecopy.File, contents 
 	if existing, err := os.Stat(path); err == nil && !existing.Mode().IsRegular() {
 		return 0, fmt.Errorf("%q exists with the mode %s, and is not a regular file", path, existing.Mode())
 	}
+	existing, err := os.Lstat(path)
+	isReplacement := err == nil && existing.Mode().IsRegular()
+	if isReplacement {
+		if err := v.checkReplaceable(file, existing); err != nil {
+			return 0, err
+		}
+	}
 	permissions, err := applyDefaultACL(ctx, v, path, file.Permissions)
 	if err != nil {
 		return 0, err
@@ -120,8 +146,12 @@ func (v localVolume) SaveCopy(ctx context.Context, file filecopy.File, contents 
 		return 0, err
 	}
 	byteCount, err := filecopy.CopyStream(temporary, contents)
-	err = cmp.Or(err, temporary.Chmod(filecopy.RestrictToAnyGroup(permissions)), temporary.Close(),
-		keepGroup(ctx, v, temporary.Name(), permissions, file.GID),
+	if err == nil && isReplacement && !file.IsReadableByAll() {
+		permissions, err = v.keepACLRestrictions(ctx, temporary, permissions, path, existing)
+	}
+	restricted := filecopy.RestrictToAnyGroup(file.Permissions) & permissions
+	err = cmp.Or(err, temporary.Chmod(restricted), temporary.Close(),
+		keepGroup(ctx, v, temporary.Name(), permissions&^restricted, file.GID),
 		os.Chtimes(temporary.Name(), time.Time{}, file.ModificationTime))
 	if err == nil {
 		err = os.Rename(temporary.Name(), path)

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"errors"
+	"io/fs"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+)
+
+func TestRestoreRefusesHardLinkBeyondSearchLimit(t *testing.T) {
+	defer func(limit int) { maxSearchedEntries = limit }(maxSearchedEntries)
+	maxSearchedEntries = 1
+	ctx, root := t.Context(), "/search-limit"+time.Now().Format("-150405.000000")
+	connected, err := Connect(ctx, Options{})
+	require.NoError(t, err)
+	defer connected.Close()
+	admin, user := connected.WithUser(User{}), connected.WithUser(User{UID: 1002, GID: 1002})
+	require.NoError(t, errors.Join(admin.Mkdir(ctx, root, 0o777), user.Mkdir(ctx, root+"/run", 0o755),
+		user.WriteFile(ctx, root+"/run/own", nil, 0o644)))
+	defer func() { require.NoError(t, admin.RemoveAll(ctx, root)) }()
+	for name, mode := range map[string]fs.FileMode{"/private": 0o700, "/public": 0o755} {
+		require.NoError(t, errors.Join(admin.Mkdir(ctx, root+name, mode),
+			admin.WriteFile(ctx, root+name+"/file", []byte(name), 0o644),
+			admin.Link(ctx, root+name+"/file", root+"/run"+name)))
+	}
+	require.NoError(t, user.RemoveAll(ctx, root+"/run"))
+
+	_, err = user.Restore(ctx, root+"/run", RestoreOptions{})
+	require.ErrorIs(t, err, fs.ErrPermission)
+	_, err = user.Stat(ctx, root+"/run/own")
+	require.NoError(t, err)
+	_, err = user.Stat(ctx, root+"/run/private")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	if _, err = user.Stat(ctx, root+"/run/public"); err != nil {
+		require.ErrorIs(t, err, fs.ErrNotExist)
+	}
+	knownbug.ExpectFailure(t, "files-11", err != nil, "restore refuses a hard link to a distant public file")
+}
