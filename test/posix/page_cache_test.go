@@ -20,6 +20,7 @@ func TestPageCacheWithSeveralOpens(t *testing.T) {
 	t.Parallel()
 	runCases(t, startCluster(t),
 		testSendfileBesideAnUnsavedExtension,
+		testSendfileAfterSaveOfAnEmptyFile,
 		testFstatBesideAnUnusedOpen,
 		testCopyAfterSendfileOfAShorterVersion,
 		testCloseWriteEventOfAGrowingFile,
@@ -173,4 +174,16 @@ func TestSplicedLastPageOnAReadOnlyMount(t *testing.T) {
 		require.ErrorIs(t, err, unix.EIO)
 	}
 	knownbug.ExpectIntermittentFailure(t, "reads-5", err != nil || copied == "first", "a reader missed a saved append")
+}
+
+// At the kernel's size, sendfile returns 0 without the request that would rebase an unused descriptor.
+func testSendfileAfterSaveOfAnEmptyFile(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	saveFile(t, a, "")
+	source := openFile(t, a, os.O_RDWR)
+	openFile(t, a, os.O_RDWR)
+	appendToFile(t, a, shortText)
+	actual := copyCalls["sendfile"](t, source, 0)
+	require.Contains(t, []string{shortText, ""}, actual)
+	knownbug.ExpectIntermittentFailure(t, "sendfile-after-empty-open", actual == "", "sendfile missed a save")
 }

@@ -225,7 +225,7 @@ func (h *Handle) stat(ctx context.Context, reportsTimes bool) (Attributes, error
 			return Attributes{}, err
 		}
 	}
-	if w.mayMove() {
+	if w.mayMove() || !reportsTimes && evaluate(f, w.isUnusedCreationLocked) {
 		if err := w.runExclusively(ctx, func() error { return w.moveForRead(ctx, 0) }); err != nil {
 			return Attributes{}, err
 		}

@@ -217,6 +217,7 @@ func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 func (v *View) setMappedCopyLocked(w *workingCopy) {
 	w.writer.MarkUsed()
 	w.writer.MarkMapped()
+	w.isUnreadCreation = false
 	v.mapping.copy, v.mapping.firstID, v.cache.hasCopyPages = w.retainLocked(), w.status.Base.ID, true
 }
 

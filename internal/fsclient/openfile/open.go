@@ -263,6 +263,7 @@ func (v *View) attachWriterLocked(ctx context.Context, h *Handle, request prepar
 	}
 	if request.base != nil || request.Flags&syscall.O_TRUNC != 0 && v.file.table.cache == nil {
 		h.copy.writer.MarkUsed() // Its first write must not land on the bytes of a later save.
+		h.copy.isUnreadCreation = request.IsCreator && !request.sharesCopy && v.file.table.cache != nil
 	}
 	if request.Route == AfterOnlyLookup {
 		v.mayBeBound = false

@@ -56,6 +56,8 @@ type workingCopy struct {
 	lockSession ids.SessionID
 	// isOnlyTruncated is set while the only change is the O_TRUNC of the open.
 	isOnlyTruncated bool
+	// isUnreadCreation is set from a create with O_TRUNC until the first read.
+	isUnreadCreation bool
 	// isTruncatingAppend is set if the last unsaved changes were an O_TRUNC with O_APPEND, and appends.
 	isTruncatingAppend bool
 	// isCommitting is set from the start of a commit until its result is recorded.
@@ -151,6 +153,11 @@ func (w *workingCopy) followNewestVersion(ctx context.Context, checksRemote bool
 	if w.writer.GetStatus().Used {
 		return nil
 	}
+	return w.rebaseOntoNewest(ctx, checksRemote)
+}
+
+// rebaseOntoNewest is followNewestVersion for any clean copy.
+func (w *workingCopy) rebaseOntoNewest(ctx context.Context, checksRemote bool) error {
 	if checksRemote {
 		if err := w.file.Refresh(ctx); err != nil {
 			return err
@@ -164,23 +171,35 @@ func (w *workingCopy) mayMove() bool {
 	return !w.writer.GetStatus().Used || evaluate(w.file, func() bool { return w.handOff.isSuperseded })
 }
 
+// isUnusedCreationLocked reports whether only the O_TRUNC of a create has marked w as used. A read or SEEK_END
+// then moves it to the newest version. A write does not, nor does fstat, which stdio calls before its first write.
+func (w *workingCopy) isUnusedCreationLocked() bool {
+	return w.isUnreadCreation && !w.status.Dirty && w.savedID == 0
+}
+
 // moveForRead moves w to the version that a read at offset must see. The caller holds w.mu.
 func (w *workingCopy) moveForRead(ctx context.Context, offset int64) error {
 	if err := w.adoptRecipientVersion(ctx, offset == 0); err != nil {
 		return err
+	}
+	if evaluate(w.file, w.isUnusedCreationLocked) {
+		return w.rebaseOntoNewest(ctx, true)
 	}
 	return w.followNewestVersion(ctx, true)
 }
 
 // prepareRead is moveForRead that also fixes the version, so that concurrent first reads see the same one.
 func (w *workingCopy) prepareRead(ctx context.Context, offset int64) error {
-	if !w.mayMove() {
+	if !w.mayMove() && !evaluate(w.file, w.isUnusedCreationLocked) {
 		return nil
 	}
 	return w.runExclusively(ctx, func() error {
 		err := w.file.retryDuringOutage(ctx, func() error { return w.moveForRead(ctx, offset) })
 		if err == nil {
 			w.writer.MarkUsed()
+			w.file.mu.Lock()
+			defer w.file.mu.Unlock()
+			w.isUnreadCreation = false
 		}
 		return err
 	})
