@@ -2,8 +2,8 @@
 
 **Found by:** a model that reviewed the use of libraries.
 
-**Symptom:** After a rebuild, a damaged record counts as a copy until a read, stamp, repair or scrub checks it. No read returns
-it.
+**Symptom:** After a rebuild, a damaged record counts as a copy until a read, stamp, repair or scrub checks it. Clients verify
+what they read.
 
 **Cause:** A rebuild reads only headers, because reading a large disk takes a day.
 
