@@ -89,9 +89,11 @@ func (e *Endpoint) ListRevokedNames() []string {
 	return slices.Sorted(maps.Keys(*e.revokedNames.Load()))
 }
 
-// IsRevoked reports whether the certificates of name are revoked.
-func (e *Endpoint) IsRevoked(name string) bool {
-	return (*e.revokedNames.Load())[name]
+// IsRevoked reports whether the certificates of principal are revoked, by its name alone or with its role.
+func (e *Endpoint) IsRevoked(principal pki.Principal) bool {
+	names := *e.revokedNames.Load()
+	return len(names) > 0 &&
+		(names[principal.Name] || names[pki.FormatRoleRevocation(principal.Name, principal.Role.String())])
 }
 
 func (e *Endpoint) isMetadataNode(address string) bool {

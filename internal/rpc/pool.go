@@ -81,7 +81,7 @@ func (p *Pool) waitForConnection(ctx context.Context, address string, method *de
 	}
 	connection := p.chooseConnection(route)
 	err := connection.waitUntilDialed(ctx)
-	if err == nil && p.endpoint.IsRevoked(connection.peer.Name) {
+	if err == nil && p.endpoint.IsRevoked(connection.peer) {
 		// Unavailable, not Denied: the caller should go on to another node.
 		err = fserr.New(fserr.Unavailable, "the certificate of server %q at %s is revoked",
 			connection.peer.Name, address)

@@ -122,7 +122,7 @@ func (c *serverConnection) serveFrame() error {
 
 // findHandler returns the handler for h if the peer may call it.
 func (c *serverConnection) findHandler(h header) (*handler, error) {
-	if c.server.endpoint.IsRevoked(c.peer.Name) {
+	if c.server.endpoint.IsRevoked(c.peer) {
 		return nil, fserr.New(fserr.Denied, "the certificate of %q is revoked", c.peer.Name)
 	}
 	if own := c.server.endpoint.clusterTag.Load(); h.clusterTag != own && h.clusterTag != 0 && own != 0 {

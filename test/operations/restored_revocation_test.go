@@ -9,6 +9,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func (f fixture) getRevocationsPath(nodeName string) string {
@@ -52,4 +53,38 @@ func TestRestoreRevokesWhoJoinedWithARevokedToken(t *testing.T) {
 	for _, path := range validPaths {
 		f.RequireCommand("ls", "/", "--config", path)
 	}
+}
+
+// prepareRestoreWithRevokedToken returns a backup and a client token that is revoked in it. It replaces the
+// metadata nodes by machines without revocations.
+func (f fixture) prepareRestoreWithRevokedToken() (backupPath string, token *enrollment.Token) {
+	token = f.createToken("client")
+	f.RequireCommand("certificate", "revoke", token.Identity.Name, "--yes")
+	backupPath, _ = f.createBackup()
+	require.NoError(f.t, f.KillNodes(f.Nodes))
+	require.NoError(f.t, os.RemoveAll(f.getRevocationsPath("meta0")))
+	f.replaceMetadataNodes()
+	return backupPath, token
+}
+
+func TestJoinWithARevokedTokenRevokesNoOtherRole(t *testing.T) {
+	f := startSmallFixture(t)
+	backupPath, token := f.prepareRestoreWithRevokedToken()
+	path, err := enrollment.Join(t.Context(), token, t.TempDir(), "storage0", config.File{})
+	require.NoError(t, err)
+	f.RequireCommand("backup", "restore", backupPath)
+	f.StartStoppedNodes()
+	f.requireHealthy()
+	require.Contains(t, f.RunCommand("ls", "/", "--config", path).Stderr, "revoked")
+	require.Contains(t, f.RunCommand("certificate", "renew", "--config", path).Stderr, "revoked")
+	require.Regexp(t, `storage0 +client +revoked`, f.RequireCommand("certificate", "list"))
+}
+
+func TestRevokedTokenCannotJoinBeforeARestore(t *testing.T) {
+	_, token := startSmallFixture(t).prepareRestoreWithRevokedToken()
+	_, err := enrollment.Join(t.Context(), token, t.TempDir(), "early", config.File{})
+	if err != nil {
+		require.ErrorContains(t, err, "revoked")
+	}
+	knownbug.ExpectFailure(t, "quota-7", err == nil, "new metadata machines issued a certificate for a revoked token")
 }

@@ -40,9 +40,6 @@ func ServeCertificates(
 }
 
 func (i issuer) issueCertificate(ctx context.Context, request *nodepb.CertifyRequest) (*nodepb.CertifyResponse, error) {
-	if i.endpoint.IsRevoked(request.Name) {
-		return nil, fserr.New(fserr.Denied, "the name %q is revoked; choose another", request.Name)
-	}
 	// The role and the scope come from the caller's certificate, never from the name.
 	caller := rpc.GetPeerCertificate(ctx)
 	holder := pki.CertificateInfo{Principal: caller.Principal}
@@ -57,6 +54,9 @@ func (i issuer) issueCertificate(ctx context.Context, request *nodepb.CertifyReq
 	}
 	if holder.Name != request.Name {
 		return nil, fserr.New(fserr.Denied, "%q cannot renew the certificate of %q", caller.Name, request.Name)
+	}
+	if i.endpoint.IsRevoked(holder.Principal) {
+		return nil, fserr.New(fserr.Denied, "the name %q is revoked; choose another", request.Name)
 	}
 	publicKey, err := x509.ParsePKIXPublicKey(request.PublicKey)
 	if err != nil {

@@ -111,9 +111,12 @@ func (l *leader) listCertificates(
 	if err := scanRecords(l.group.GetDB(), nameTag, addRecord); err != nil {
 		return nil, err
 	}
-	for _, name := range current.GetRevokedNames() {
-		records[name] = cmp.Or(records[name], &controlpb.CertificateRecord{Name: name})
-		records[name].IsRevoked = true
+	for _, entry := range current.GetRevokedNames() {
+		name, role := pki.ParseRevocation(entry)
+		records[name] = cmp.Or(records[name], &controlpb.CertificateRecord{Name: name, Role: role})
+		if role == "" || role == records[name].Role {
+			records[name].IsRevoked = true
+		}
 	}
 	response := new(controlpb.ListCertificatesResponse)
 	for _, name := range slices.Sorted(maps.Keys(records)) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -98,7 +99,8 @@ func (l *leader) mergeLostRevocations(ctx context.Context, names []string) error
 	var admittedNames []string
 	err := scanRecords(l.group.GetDB(), nameTag, func(record *controlpb.CertificateRecord) {
 		if slices.ContainsFunc(record.UnverifiedTokens, isNewlyRevoked) {
-			admittedNames = append(admittedNames, record.Name)
+			// The lost cluster may have a valid certificate with this name and another role.
+			admittedNames = append(admittedNames, pki.FormatRoleRevocation(record.Name, record.Role))
 			l.logger.Error("revoking a name that joined with a revoked token", "name", record.Name, "role", record.Role)
 		}
 	})

@@ -18,7 +18,9 @@ func NewCertificateRecord(info pki.CertificateInfo) *CertificateRecord {
 // CheckRevocations refuses a join whose name or token is revoked in clusterMap.
 func (r *RecordNamesRequest) CheckRevocations(clusterMap *ClusterMap) error {
 	for _, record := range r.Certificates {
-		if r.IsJoin && slices.Contains(clusterMap.GetRevokedNames(), record.Name) {
+		roleEntry := pki.FormatRoleRevocation(record.Name, record.Role)
+		coversRecord := func(entry string) bool { return entry == record.Name || entry == roleEntry }
+		if r.IsJoin && slices.ContainsFunc(clusterMap.GetRevokedNames(), coversRecord) {
 			return fserr.New(fserr.Denied, "the name %q is revoked", record.Name)
 		}
 	}
