@@ -2,9 +2,12 @@ package operations
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func TestRestoredClusterHoldsUnreleasedBackups(t *testing.T) {
@@ -26,4 +29,35 @@ func TestRestoredClusterHoldsUnreleasedBackups(t *testing.T) {
 
 	f.restoreBackup(olderPath)
 	f.requireFiles("/older", 3)
+}
+
+func TestRestoreAfterBackupRotationIsHealthy(t *testing.T) {
+	f := startSmallFixture(t)
+	files := f.Connect(t)
+	writeFiles(t, files, "/older", 1)
+	_, olderID := f.createBackup()
+	writeFiles(t, files, "/newer", 1)
+	require.NoError(t, errors.Join(files.RemoveAll(t.Context(), "/older"), files.Close()))
+	f.collectGarbage("--retention", "0s")
+	newerPath, _ := f.createBackup()
+	f.RequireCommand("backup", "release", olderID)
+	require.NotZero(t, f.collectGarbage())
+
+	f.restoreBackup(newerPath)
+	f.requireFiles("/newer", 1)
+	var status string
+	f.waitUntil("the storage nodes have reported the result of a GC cycle", func() bool {
+		f.collectGarbage()
+		result := f.RunCommand("status", "--wait", "5s")
+		status = result.Stdout
+		return result.ExitCode == 0 || strings.Contains(status, "blocks have no copy")
+	})
+	hasLostBlocks := strings.Contains(status, "blocks have no copy")
+	knownbug.ExpectIntermittentFailure(t, "store-1", hasLostBlocks, "status counts a released backup's blocks as lost")
+	if hasLostBlocks {
+		require.Contains(t, status, "vulcan backup list")
+		f.RequireCommand("backup", "release", olderID)
+		f.collectGarbage()
+		f.requireHealthy()
+	}
 }

@@ -13,7 +13,14 @@ import (
 )
 
 func TestUptimeBeforeARestoreDoesNotAgeTheBackupsHistory(t *testing.T) {
-	const retention = 12 * time.Second
+	// An attempt whose own steps outlast the retention proves nothing.
+	for retention := 12 * time.Second; !checkHistoryAgeAfterRestore(t, retention); retention *= 2 {
+		require.Less(t, retention, time.Minute, "every attempt took longer than its retention")
+	}
+}
+
+// checkHistoryAgeAfterRestore returns false if the deleted file has expired at a true age of at least retention.
+func checkHistoryAgeAfterRestore(t *testing.T, retention time.Duration) bool {
 	configure := func(_ localcluster.Node, file *config.File) {
 		file.Meta.Retention = &config.Duration{Duration: retention}
 	}
@@ -36,4 +43,5 @@ func TestUptimeBeforeARestoreDoesNotAgeTheBackupsHistory(t *testing.T) {
 	result := f.RunCommand("restore", "/data/0")
 	age := ageAtBackup + time.Since(restoreTime)
 	require.True(t, result.ExitCode == 0 || age >= retention, "after %v: %s", age, result.Stderr)
+	return result.ExitCode == 0
 }
