@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func TestRewriteQuota(t *testing.T) {
@@ -14,6 +16,9 @@ func TestRewriteQuota(t *testing.T) {
 		testAppenderCannotBringBackAnEmptiedLog,
 		testIdleRewriteLosesTheCreditOfAReplacedBase,
 		testRemovedDataCanBeWrittenAgain,
+		testOverwriteOfDenseFileCountsOnceAfterAHole,
+		testSavedMappingKeepsItsReservation,
+		testFirstMappedStoreKeepsToTheLimit,
 	)
 }
 
@@ -70,4 +75,70 @@ func testRemovedDataCanBeWrittenAgain(t *testing.T, f fixture) {
 	saveData()
 	require.NoError(t, file.Truncate(offset))
 	saveData()
+}
+
+func testOverwriteOfDenseFileCountsOnceAfterAHole(t *testing.T, f fixture) {
+	const length = 6 * mebibyte
+	a, _ := f.createProject(t)
+	overwriteDenseFile := func() *os.File {
+		saveFile(t, a+"/image", makeRandomContent(length))
+		file := openFile(t, a+"/image", os.O_WRONLY)
+		writeStringAt(t, file, makeRandomContent(length), 0)
+		return file
+	}
+	file := overwriteDenseFile()
+	writeStringAt(t, file, makeRandomContent(2*mebibyte), 100*mebibyte)
+	require.NoError(t, file.Close())
+
+	file = overwriteDenseFile()
+	require.NoError(t, unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, length))
+	writeStringAt(t, file, makeRandomContent(length), length)
+	require.NoError(t, file.Close())
+
+	_, err := overwriteDenseFile().WriteAt([]byte(makeRandomContent(length)), 100*mebibyte)
+	require.ErrorIs(t, err, unix.EDQUOT)
+}
+
+// mapNewTable saves and maps a file that takes most of the quota of project.
+func mapNewTable(t *testing.T, project string) []byte {
+	const length = 7 * mebibyte
+	saveFile(t, project+"/table", "a"+makeRandomContent(length-1))
+	mapping := mapFile(t, openFile(t, project+"/table", os.O_RDWR), length, unix.PROT_READ|unix.PROT_WRITE)
+	require.EqualValues(t, 'a', mapping[0])
+	return mapping
+}
+
+func testSavedMappingKeepsItsReservation(t *testing.T, f fixture) {
+	a, b := f.createProject(t)
+	mapping := mapNewTable(t, a)
+	mapping[0] = 1
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	saveFile(t, b+"/table", "small")
+	content := []byte(makeRandomContent(4 * mebibyte))
+	waitUntil(t, "the mapping's reservation causes EDQUOT for another file", func() bool {
+		err := os.WriteFile(b+"/other", content, 0o644)
+		if err != nil {
+			require.ErrorIs(t, err, unix.EDQUOT)
+		}
+		require.NoError(t, os.Truncate(b+"/other", 0))
+		return err != nil
+	})
+	mapping[0] = 2
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireSameBytes(t, string(mapping), loadFile(t, b+"/table"))
+}
+
+func testFirstMappedStoreKeepsToTheLimit(t *testing.T, f fixture) {
+	a, b := f.createProject(t)
+	mapping := mapNewTable(t, a)
+	saveFile(t, b+"/table", "small")
+	err := os.WriteFile(b+"/other", []byte(makeRandomContent(8*mebibyte)), 0o644)
+	mapping[0] = 1
+	if err = errors.Join(err, unix.Msync(mapping, unix.MS_SYNC)); err != nil {
+		require.ErrorIs(t, err, unix.EDQUOT)
+	}
+	usedBytes := len(loadFile(t, b+"/table")) + len(loadFile(t, b+"/other"))
+	// A reservation of the first save that is not yet released can refuse the other file.
+	knownbug.ExpectIntermittentFailure(t, "store-3", usedBytes > projectLimitBytes+mebibyte,
+		"the first store to a mapping saved a replaced version beyond the limit")
 }

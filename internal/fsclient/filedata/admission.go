@@ -68,7 +68,10 @@ func (w *Writer) WriteBack(ctx context.Context, data []byte, offset int64) error
 	if err := w.writeRange(ctx, data, offset, changePositional); err != nil {
 		return err
 	}
-	w.reservation.acceptUnconditionally(w.estimateAllocatedBytes(0, 0))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.hasMappedStores = true
+	w.reservation.acceptUnconditionally(w.estimateAllocatedBytesLocked(0, 0, 0))
 	return nil
 }
 
@@ -168,8 +171,17 @@ func (w *Writer) countBaseBytes(ctx context.Context, offset, length int64) (byte
 	end := offset
 	if w.version.isInProject {
 		end = min(offset+length, w.content.keepSize)
-		byteCount = -w.content.overlay.countDataBytes(offset, end)
 	}
+	if w.version.allocatedBytes >= w.version.Size { // A dense base needs no block list.
+		defer w.mu.RUnlock()
+		byteCount = max(end-offset, 0)
+		w.content.overlay.visitExtents(offset, end, func(changed extent) bool {
+			byteCount -= changed.clip(offset, end).length
+			return true
+		})
+		return byteCount, nil
+	}
+	byteCount = -w.content.overlay.countDataBytes(offset, end)
 	w.mu.RUnlock()
 	err := w.visitData(ctx, offset, end, func(data extent) { byteCount += data.length })
 	return byteCount, err
@@ -178,12 +190,7 @@ func (w *Writer) countBaseBytes(ctx context.Context, offset, length int64) (byte
 // measureFill is estimateAllocatedBytes that reads the block list of a sparse file in a project.
 // replacedBytes is the data of the base that it has found in the range.
 func (w *Writer) measureFill(ctx context.Context, offset, length int64) (filledBytes, replacedBytes int64, err error) {
-	w.mu.RLock()
-	isSparse := w.version.allocatedBytes-w.replacedBaseBytes < w.content.size
-	w.mu.RUnlock()
-	if isSparse {
-		replacedBytes, err = w.countBaseBytes(ctx, offset, length)
-	}
+	replacedBytes, err = w.countBaseBytes(ctx, offset, length)
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	return w.estimateAllocatedBytesLocked(offset, length, replacedBytes), replacedBytes, err
@@ -239,5 +246,7 @@ func (w *Writer) estimateAllocatedBytesLocked(offset, length, replacedBytes int6
 // version.
 func (w *Writer) rebaseReservationLocked() {
 	w.replacedBaseBytes = 0
-	w.reservation.rebase(w.version, w.estimateAllocatedBytesLocked(0, 0, 0), w.changes.hasPositionalChange)
+	// The next store to a mapping cannot be refused, so its rewrite stays reserved across saves.
+	isRewrite := w.changes.hasPositionalChange || w.hasMappedStores
+	w.reservation.rebase(w.version, w.estimateAllocatedBytesLocked(0, 0, 0), isRewrite)
 }
