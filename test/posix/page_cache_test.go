@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ func TestPageCacheWithSeveralOpens(t *testing.T) {
 	t.Parallel()
 	runCases(t, startCluster(t),
 		testSendfileBesideAnUnsavedExtension,
+		testSendfileBesideAnExtensionByTruncation,
 		testSendfileAfterSaveOfAnEmptyFile,
 		testFstatBesideAnUnusedOpen,
 		testCopyAfterSendfileOfAShorterVersion,
@@ -37,6 +39,23 @@ func testSendfileBesideAnUnsavedExtension(t *testing.T, f fixture) {
 	require.Equal(t, shortText, readWholeFile(t, other))
 	writeStringAt(t, other, longText, int64(len(shortText)))
 	require.Equal(t, shortText, copyCalls["sendfile"](t, source, 0))
+}
+
+func testSendfileBesideAnExtensionByTruncation(t *testing.T, f fixture) {
+	hasPadding := false
+	for index := range 50 {
+		a, _ := f.getPaths(fmt.Sprint("file", index))
+		saveFile(t, a, "")
+		source, other := openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)
+		appendToFile(t, a, shortText)
+		buffer := make([]byte, 13000)
+		require.NoError(t, other.Truncate(int64(len(buffer))))
+		count, err := rangeReaders["sendfile"](int(source.Fd()), buffer, 0)
+		require.NoError(t, err)
+		requireSameBytes(t, shortText, strings.TrimRight(string(buffer[:count]), "\x00"))
+		hasPadding = hasPadding || count > len(shortText)
+	}
+	knownbug.ExpectIntermittentFailure(t, "reads-6", hasPadding, "sendfile returned NUL bytes beyond the end")
 }
 
 func testFstatBesideAnUnusedOpen(t *testing.T, f fixture) {

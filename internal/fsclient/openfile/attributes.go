@@ -45,6 +45,10 @@ func (v *View) GetDiscardedAttributes() *namespacepb.Attributes {
 // the kernel stores even after a notification. It waits until the cached pages fit the size.
 func (v *View) GetSettledAttributes(ctx context.Context) (Attributes, error) {
 	v.EndSizeReply()
+	// In the background, its notifications could make the kernel ignore a short READ of the caller's next call.
+	if err := v.sendCopySize(ctx); err != nil {
+		return Attributes{}, err
+	}
 	if err := v.contentMu.lock(ctx); err != nil {
 		return Attributes{}, err
 	}
