@@ -176,7 +176,7 @@ commit_key(b"third")
 send_entry_count()
 `)
 	reader.requireLine("2")
-	require.Contains(t, []string{"2", "3"}, reader.readLine())
+	expectOutcome(t, "read-only-lmdb", "3", "2", reader.readLine())
 }
 
 func testTDBDatabaseExcludesASecondMount(t *testing.T, f fixture) {

@@ -1,0 +1,34 @@
+package model
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+)
+
+// Row 3 of docs/guarantees.md merges two saves only if no other client has saved between them.
+func TestSaveOfAnotherClientPreventsAMerge(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{StorageCount: 3})
+	local, remote := cluster.Connect(t), cluster.Connect(t)
+	require.NoError(t, local.WriteFile(t.Context(), "/file", []byte("..."), 0o644))
+	openAndWrite := func(data string, offset int64) *client.File {
+		file, err := local.OpenFile(t.Context(), "/file", os.O_RDWR, 0)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte(data), offset)
+		require.NoError(t, err)
+		return file
+	}
+	first, second := openAndWrite("A", 0), openAndWrite("B", 2)
+	require.NoError(t, first.Close())
+	require.NoError(t, remote.WriteFile(t.Context(), "/file", []byte("XXX"), 0o644))
+	require.NoError(t, second.Close())
+	actual, err := remote.ReadFile(t.Context(), "/file")
+	require.NoError(t, err)
+	require.Contains(t, []string{"..B", "A.B"}, string(actual))
+	knownbug.ExpectIntermittentFailure(t, "model-2", string(actual) == "A.B", "a merge restores a replaced save")
+}
