@@ -32,6 +32,7 @@ func TestKernelIdentity(t *testing.T) {
 		testMountOnAFileAfterASaveFromAnotherNamespace,
 		testUncoveredPathOfAMountPointKeepsWholeVersions,
 		testCoverInADirectoryThatIsBoundOntoItselfSurvivesASave,
+		testWorkingDirectoryBelowAHiddenMountSeesASave,
 		testOverlayOpensAFileWithOPath,
 		testRepeatedLinksKeepTheDescriptorPath,
 		testLinkAfterUnlinkOfARemoteLinkKeepsTheDescriptorPath,
@@ -120,6 +121,16 @@ func testCoverInADirectoryThatIsBoundOntoItselfSurvivesASave(t *testing.T, f fix
 		echo first > "$2/config"; echo cover > cover; mount --bind "$1" "$1"; mount --bind cover "$1/config"
 		echo second > "$2/config"; cat "$1/config" "$1/config"`, f.a, f.b)
 	require.Equal(t, "cover\ncover\n", output)
+}
+
+func testWorkingDirectoryBelowAHiddenMountSeesASave(t *testing.T, f fixture) {
+	output := runInMountNamespace(t, t.TempDir(), `
+		echo first > "$2/config"; touch cover; cd "$1"; mount --bind "$1" "$1"; mount --bind "$OLDPWD/cover" "$1/config"
+		exec 3< config; echo second > "$2/config"; cat config 2>&1 || true`, f.a, f.b)
+	if output != "second\n" {
+		require.Contains(t, output, "Stale file handle")
+	}
+	knownbug.ExpectFailure(t, "failover-1", output != "second\n", "an open of the covered file gives ESTALE")
 }
 
 func testOverlayOpensAFileWithOPath(t *testing.T, f fixture) {

@@ -1,0 +1,17 @@
+# failover-1: A covered file is stale through a working directory below a hidden mount
+
+**Found by:** an independent model that tested the fix of copies-6.
+
+**Symptom:** A process enters a directory, binds it onto itself, and covers a file in the new mount. After a remote save, `stat`
+by the relative name gives the old size, and `open` gives `ESTALE` while the old version is open. Release 0.4.0 detached the cover
+instead.
+
+**Cause:** Since the fix of copies-6, a hidden mount does not count as a path to the file, but a working directory still reaches
+it.
+
+**Fix:** None; the bug is open. Dropping the node in a repeated lookup was considered and rejected: the repetition may have
+another cause, and would then detach the cover, which is worse.
+
+**Cost:** None.
+
+**Test:** `TestKernelIdentity/WorkingDirectoryBelowAHiddenMountSeesASave`, an expected failure.
