@@ -9,6 +9,7 @@ history.
 
 **Fix:** They are also ignored while the running nodes have less than their write reserve.
 
-**Cost:** None.
+**Cost:** History is trimmed in that state even without a writer. With one full disk beside a down node of its rack, 13 and 18 of
+20 revisions went, against 3 in 0.4.0.
 
 **Test:** `TestFullRunningNodesTrimWhileDownNodesPreventTheFullMark`.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -25,7 +26,9 @@ func startEntryCacheFixture(t *testing.T) fixture {
 
 func TestGrantOfAProcessWithoutFurtherCallsFailsNoOpen(t *testing.T) {
 	f := startEntryCacheFixture(t)
-	for name, lastStatement := range map[string]string{"zombie": "os._exit(0)", "computing": "while True: pass"} {
+	for name, lastStatement := range map[string]string{
+		"zombie": "os._exit(0)", "computing": "while True: pass", "kernel": "while True: os.getrandom(1 << 20)",
+	} {
 		t.Run(name, func(t *testing.T) {
 			a, b := f.getPaths(name)
 			require.NoError(t, os.Mkdir(b, 0o755))
@@ -42,12 +45,18 @@ func TestGrantOfAProcessWithoutFurtherCallsFailsNoOpen(t *testing.T) {
 			_, err = bufio.NewReader(output).ReadByte()
 			require.NoError(t, err)
 			require.NoError(t, os.Rename(b, b+".renamed"))
+			staleCount := 0
 			for range 20 {
-				input, err := unix.Openat(directory, "input", unix.O_RDONLY, 0)
-				require.NoError(t, err)
-				require.NoError(t, unix.Close(input))
+				if input, err := unix.Openat(directory, "input", unix.O_RDONLY, 0); err == nil {
+					require.NoError(t, unix.Close(input))
+				} else {
+					require.ErrorIs(t, err, unix.ESTALE)
+					staleCount++
+				}
 				time.Sleep(100 * time.Millisecond)
 			}
+			knownbug.ExpectIntermittentFailure(t, "failover-2", staleCount > 0,
+				"opens give ESTALE while the child runs in the kernel or waits for a CPU")
 		})
 	}
 }

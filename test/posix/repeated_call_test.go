@@ -65,7 +65,9 @@ func TestDelayedLookupReplyLeadsToNoMovedDirectory(t *testing.T) {
 	parent := int(openFile(t, f.a, unix.O_PATH).Fd())
 	mountProcess, err := f.GetPID(f.getMountNode(0))
 	require.NoError(t, err)
-	for round := range 2 {
+	// A round proves nothing if strace attaches late or the delayed reply has no grant. The walk then
+	// entered the directory before its move, as it can on a local disk.
+	for round := range 8 {
 		name := fmt.Sprint("run", round)
 		a, b := f.getPaths(name)
 		require.NoError(t, os.Mkdir(b, 0o755))
@@ -90,8 +92,8 @@ func TestDelayedLookupReplyLeadsToNoMovedDirectory(t *testing.T) {
 		require.Error(t, tracer.Wait())
 		if err := <-results; err != nil {
 			require.ErrorIs(t, err, unix.ENOENT)
-		} else {
-			require.EqualValues(t, len("archived"), status.Size)
+			return
 		}
 	}
+	require.Fail(t, "every delayed walk reached the moved directory")
 }

@@ -1,0 +1,15 @@
+# failover-2: A process that is busy in the kernel keeps a grant unconfirmed
+
+**Found by:** an independent model that tested the fix of copies-9.
+
+**Symptom:** With `entry_cache`, opens in a renamed working directory give `ESTALE` for a few seconds.
+
+**Cause:** The fix of copies-9 needs a sleeping call or user time. A thread that runs in the kernel or waits for a CPU has
+neither.
+
+**Fix:** None; the bug is open. Letting the repeated walk pass was tried for connectors-5, and caused saves-3.
+
+**Cost:** None.
+
+**Test:** `TestGrantOfAProcessWithoutFurtherCallsFailsNoOpen`. All its cases are expected failures, because each child can wait
+for a CPU.
