@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // TestUnsavedExtensions checks what the readers of a mount see and save of its writers' unsaved bytes.
@@ -17,6 +19,7 @@ func TestUnsavedExtensions(t *testing.T) {
 	runCases(t, startCluster(t),
 		testReaderSeesAppendsFromAfterItsLookup,
 		testFollowerOfDisplacedAppendGetsESTALE,
+		testFollowerSeesFirstRemoteAppend,
 		testFollowerOfTwoMountsReachesTheEnd,
 		testReaderSyncSavesWriterAtTheEnd,
 	)
@@ -60,6 +63,27 @@ func testFollowerOfDisplacedAppendGetsESTALE(t *testing.T, f fixture) {
 	require.NoError(t, err)
 	require.Equal(t, "local;", string(buffer[:count]), "the follower keeps its bytes")
 	require.Equal(t, "remote;local;", loadFile(t, a))
+}
+
+func testFollowerSeesFirstRemoteAppend(t *testing.T, f fixture) {
+	a, b := f.getPaths("log")
+	appender := openFile(t, a, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	follower := openFile(t, a, os.O_RDONLY)
+	writeString(t, appender, "local;")
+	content := readRemainingBytes(t, follower)
+	appendToFile(t, b, "remote;")
+	require.NoError(t, appender.Close())
+	expected, isStale := loadFile(t, b), false
+	waitUntil(t, "the follower reaches the end or gets ESTALE", func() bool {
+		remainder, err := io.ReadAll(follower)
+		if isStale = errors.Is(err, unix.ESTALE); !isStale {
+			require.NoError(t, err)
+		}
+		content += string(remainder)
+		return isStale || content == expected
+	})
+	// A periodic save of the local append before the remote one prevents the symptom.
+	knownbug.ExpectIntermittentFailure(t, "recovery-2", isStale, "the follower gets ESTALE instead of the new bytes")
 }
 
 // Once a mount has seen another's append, it saves its own before a reader sees them.
