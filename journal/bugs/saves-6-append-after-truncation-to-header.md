@@ -5,5 +5,5 @@
 - **Cause:** an append saved only empty copies first, and a truncated copy replaced the appends that it had missed.
 - **Fix:** its save adds to its end what the mount has appended since its last change of size (`openfile/later_appends.go`).
 - **Rejected:** saving every truncated copy before an append, which publishes half of a rewrite.
-- **Remains:** the last save wins if the truncating open extends the file again without `O_APPEND`, or if another kind of save, or another mount's, lies in between.
+- **Remains:** the last save wins if the truncating open extends the file again without `O_APPEND`, or if another kind of save, or another mount's, lies in between. See also [writers-5](writers-5-header-after-redirection.md) and [writers-6](writers-6-repeated-rotation.md).
 - **Test:** `TestWritersOfOneMount/AppendSurvivesEarlierTruncationToAHeader`.

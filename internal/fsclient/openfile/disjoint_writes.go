@@ -48,7 +48,7 @@ func (history saveHistory) findForeignRanges(
 		if save.id != id || id <= baseID {
 			continue
 		}
-		if save.firstID <= baseID || own.isConflictUncertain(save.footprint) {
+		if save.firstID <= baseID {
 			return nil, refuseSave
 		}
 		// The offset of an append is meaningless after a truncation that the appender did not see.

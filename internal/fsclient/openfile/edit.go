@@ -244,9 +244,7 @@ func (w *workingCopy) truncate(ctx context.Context, size int64) error {
 	isShrinking := size < w.writer.GetStatus().Size || size == 0
 	// A preview that begins during the truncation must not be longer than its reader.
 	w.file.mu.Lock()
-	if isShrinking {
-		w.resizeState = w.file.newest
-	}
+	w.resizeState = w.file.newest
 	if w.status.Dirty && size < w.status.Size {
 		w.preview, w.status.Size = nil, size
 		w.status.ExtendsBase = w.status.ExtendsBase && size >= w.status.Base.Size

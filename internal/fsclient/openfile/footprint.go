@@ -26,12 +26,6 @@ type footprint struct {
 	hasUnsavedTruncation   bool
 	// hasAppend is set for saves of O_APPEND writes, and hasOnlyAppends if all the saves are such.
 	hasAppend, hasOnlyAppends bool
-	// handedOff has, oldest first, the writes that hand-offs have moved out of written. received has the hand-offs to
-	// all of the footprint's writers. Neither list is ever modified.
-	handedOff []handedOffRanges
-	received  []handOff
-	// hasPartialRecipients is set if some, but not all, of the writers have received a hand-off.
-	hasPartialRecipients bool
 	// isIncomplete is set if entries beyond maxFootprintEntries were dropped.
 	isIncomplete bool
 }
@@ -45,7 +39,7 @@ type sequencedOffset struct {
 // conflictsWith reports whether the two footprints are known to have changed the same byte. A truncation
 // conflicts only with bytes that were written before it.
 func (p *footprint) conflictsWith(other *footprint) bool {
-	return p.getRangesUnseenBy(other).Overlaps(other.getRangesUnseenBy(p)) ||
+	return p.getWrittenRanges().Overlaps(other.getWrittenRanges()) ||
 		p.truncatesWritesOf(other) || other.truncatesWritesOf(p)
 }
 
@@ -126,7 +120,6 @@ func uniteFootprints(a, b *footprint) *footprint {
 	union := &footprint{hasAppend: a.hasAppend || b.hasAppend, isIncomplete: a.isIncomplete || b.isIncomplete}
 	union.hasOnlyAppends = a.hasOnlyAppends && b.hasOnlyAppends
 	union.written = limitEntries(union, written)
-	union.uniteHandOffs(a, b)
 	for _, end := range sortBySequence(a.writeEnds, b.writeEnds) {
 		union.addWriteEnd(end.offset, end.sequence)
 	}
@@ -142,10 +135,17 @@ func sortBySequence(lists ...[]sequencedOffset) []sequencedOffset {
 	return sorted
 }
 
+func (p *footprint) cloneWithoutRanges() *footprint {
+	cloned := *p
+	cloned.written, cloned.unsorted = nil, nil
+	cloned.writeEnds, cloned.truncations = slices.Clone(p.writeEnds), slices.Clone(p.truncations)
+	return &cloned
+}
+
 // takeSnapshot returns a copy of p that later changes do not affect.
 func (p *footprint) takeSnapshot() *footprint {
-	p.getWrittenRanges()
-	snapshot := *p
-	snapshot.writeEnds, snapshot.truncations = slices.Clone(p.writeEnds), slices.Clone(p.truncations)
-	return &snapshot
+	written := p.getWrittenRanges()
+	snapshot := p.cloneWithoutRanges()
+	snapshot.written = written
+	return snapshot
 }

@@ -160,7 +160,8 @@ func (w *workingCopy) saveForRecipient(ctx context.Context, editCount uint64) er
 	if err := w.save(ctx); err != nil {
 		return err
 	}
-	w.footprint.recordHandOff(handOff{w, editCount})
+	// The recipient has seen the writes so far, so only later ones conflict with its own (exception 3).
+	w.footprint = w.footprint.cloneWithoutRanges()
 	w.rangeOwners.footprints = nil
 	return nil
 }

@@ -43,7 +43,8 @@ func (w *workingCopy) copyLaterAppends(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, w.writer.Truncate(ctx, size))
 	}
-	w.recordWrite(size, count)
+	// The copied bytes are other writers', so they stay out of w.footprint.
+	w.uncompared.recordWrite(size, size+count)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	w.resizeState, w.editedRanges = newest, nil

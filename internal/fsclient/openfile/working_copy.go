@@ -86,7 +86,7 @@ func (f *File) insertCopyLocked(writer *filedata.Writer, base metaclient.State, 
 		// In a mount, the kernel's lock of the directory keeps the client's other writers from overtaking a creator.
 		skipsRemoteCheck: request.Flags&(syscall.O_TRUNC|syscall.O_APPEND) != 0 ||
 			request.IsCreator && request.Flags&syscall.O_ACCMODE == syscall.O_WRONLY && f.table.cache != nil,
-		footprint:      &footprint{received: request.handOffs},
+		footprint:      new(footprint),
 		referenceCount: 1,
 		status:         writer.GetStatus(),
 		base:           base,
@@ -235,7 +235,7 @@ func (w *workingCopy) resetTo(ctx context.Context, base metaclient.State) error 
 
 // recordReset updates the state of w after w.writer has become a clean copy of base. The caller holds w.mu.
 func (w *workingCopy) recordReset(base metaclient.State) {
-	w.footprint, w.rangeOwners.footprints = &footprint{received: w.footprint.received}, nil
+	w.footprint, w.rangeOwners.footprints = new(footprint), nil
 	w.uncompared.resetState()
 	w.file.mu.Lock()
 	defer w.file.mu.Unlock()
