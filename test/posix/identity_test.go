@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"strings"
@@ -36,6 +37,8 @@ func TestKernelIdentity(t *testing.T) {
 		testOverlayOpensAFileWithOPath,
 		testRepeatedLinksKeepTheDescriptorPath,
 		testLinkAfterUnlinkOfARemoteLinkKeepsTheDescriptorPath,
+		testLinksBesideUnlinksOfOtherNamesSucceed,
+		testLinksBesideUnlinksAndStatsSucceed,
 		testRenamesOntoAContestedDirectorySucceed,
 		testOverlayCopiesUpAFileThatItHasRead,
 		testRenamedFIFOKeepsItsPeers,
@@ -156,6 +159,38 @@ func testLinkAfterUnlinkOfARemoteLinkKeepsTheDescriptorPath(t *testing.T, f fixt
 		readlink -n /proc/self/fd/3`, f.b), " (deleted)")
 	require.Equal(t, f.a+"/input", path)
 	knownbug.ExpectFailure(t, "copies-8", isMarkedDeleted, "the path of a linked file ends in (deleted)")
+}
+
+func testLinksBesideUnlinksOfOtherNamesSucceed(t *testing.T, f fixture) {
+	require.Zero(t, f.countFailedLinks(t, func() {}))
+}
+
+func testLinksBesideUnlinksAndStatsSucceed(t *testing.T, f fixture) {
+	failureCount := f.countFailedLinks(t, func() { assert.FileExists(t, f.a+"/file") })
+	knownbug.ExpectIntermittentFailure(t, "transfer-6", failureCount > 0, "link gives ENOENT for an existing file")
+}
+
+// countFailedLinks returns how often ENOENT ends a link, while three threads link a file and unlink their own names.
+func (f fixture) countFailedLinks(t *testing.T, afterUnlink func()) int64 {
+	saveFile(t, f.a+"/file", "saved")
+	var linkers sync.WaitGroup
+	var failureCount atomic.Int64
+	for index := range 3 {
+		linkers.Go(func() {
+			path := fmt.Sprint(f.a, "/link", index)
+			for range 100 {
+				if err := os.Link(f.a+"/file", path); errors.Is(err, unix.ENOENT) {
+					failureCount.Add(1)
+				} else {
+					assert.NoError(t, errors.Join(err, unix.Unlink(path)))
+				}
+				afterUnlink()
+				time.Sleep(rand.N(2 * time.Millisecond))
+			}
+		})
+	}
+	linkers.Wait()
+	return failureCount.Load()
 }
 
 func testRenamesOntoAContestedDirectorySucceed(t *testing.T, f fixture) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -82,15 +81,19 @@ func testChmodUndoesChangeOfOtherMount(t *testing.T, f fixture) {
 
 // The bound is on the minimum, because a count can include the mount's background calls.
 func testFstatAfterOpenMakesOneCall(t *testing.T, f fixture) {
-	for _, flags := range []int{os.O_WRONLY | os.O_CREATE, os.O_RDONLY} {
-		var callCounts []int
-		for index := range repetitionCount {
-			file := openFile(t, f.a+"/"+strconv.Itoa(index), flags)
-			callCounts = append(callCounts, f.countMetadataCalls(t, "read", func() { statFile(t, file) }))
-			require.NoError(t, file.Close())
-		}
-		require.LessOrEqual(t, slices.Min(callCounts), 1, "flags %#o", flags)
+	writerCallCount, readerCallCount := 0, 0
+	for index := range repetitionCount {
+		a, _ := f.getPaths(strconv.Itoa(index))
+		writer := openFile(t, a, os.O_WRONLY|os.O_CREATE)
+		writerCallCount += f.countMetadataCalls(t, "read", func() { statFile(t, writer) })
+		writeString(t, writer, "content")
+		require.NoError(t, writer.Close())
+		reader := openFile(t, a, os.O_RDONLY)
+		require.Equal(t, "content", readWholeFile(t, reader))
+		readerCallCount += f.countMetadataCalls(t, "read", func() { statFile(t, reader) })
 	}
+	require.Less(t, writerCallCount, 2*repetitionCount)
+	require.Less(t, readerCallCount, 2*repetitionCount)
 }
 
 func testFstatSeesRenameAndUnlinkAtOnce(t *testing.T, f fixture) {

@@ -227,6 +227,12 @@ func (fs *fileSystem) fillEntryWithAttributes(
 		out.SetAttrTimeout(getAttributeTimeout(attributes))
 	}
 	fillAttributes(attributes.Attributes, &out.Attr)
+	if call.IsLink() {
+		// The kernel may yet subtract an unlink that the count already omits, and link refuses a count of 0.
+		// Without a timeout, stat asks again.
+		out.Nlink++
+		out.SetAttrTimeout(0)
+	}
 }
 
 // replyWithLink gives the kernel another reference to n, which has got a new name.
