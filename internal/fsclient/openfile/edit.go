@@ -77,6 +77,13 @@ func (h *Handle) appendBytes(ctx context.Context, actor Actor, data []byte, expe
 func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 	h.file.saveAppendsBeforeTruncation(ctx, h)
 	return h.edit(ctx, change{actor: actor, offset: size, blocksPages: true}, func(w *workingCopy) error {
+		// On a creator's empty base this would be an extension, which merges with the longer version.
+		if size > 0 && uint64(size) < h.file.GetState().Attributes.Size && evaluate(h.file, w.isUnusedCreationLocked) {
+			rebase := func() error { return w.rebaseOntoNewest(ctx, false) }
+			if err := h.file.retryDuringOutage(ctx, rebase); err != nil {
+				return err
+			}
+		}
 		// The stores to a mapping cannot fail, so the call that makes room for them reserves their quota.
 		mayBeMapped := h.isReadable() && h.file.table.cache != nil
 		if previousSize := w.writer.GetStatus().Size; size > previousSize && mayBeMapped {
