@@ -10,5 +10,4 @@
 
 **Cost:** Two more reads of `/proc` per poll of an unconfirmed grant.
 
-**Test:** `TestGrantOfAProcessWithoutFurtherCallsFailsNoOpen`. Its computing case failed without the fix; its zombie case did not
-in that one run.
+**Test:** `TestGrantEndsWithoutAFurtherCallOfItsThread`. Tests on a mount depended on the load, or passed without the fix.

@@ -11,5 +11,4 @@ neither.
 
 **Cost:** None.
 
-**Test:** `TestGrantOfAProcessWithoutFurtherCallsFailsNoOpen`. All its cases are expected failures, because each child can wait
-for a CPU.
+**Test:** `TestGrantOfAProcessWithoutFurtherCallsFailsNoOpen`, an expected failure.

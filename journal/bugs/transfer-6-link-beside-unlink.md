@@ -12,6 +12,6 @@ replies changed nothing.
 **Fix:** The LOOKUP of a `link` reports one more name, without an attribute timeout: 0 of 4,527. The reply to a concurrent `stat`
 can still lower the count, so that part is open.
 
-**Cost:** None.
+**Cost:** After a failed `link`, `statx` with `AT_STATX_DONT_SYNC` reports one link too many (final-1).
 
 **Test:** `TestKernelIdentity/LinksBesideUnlinksOfOtherNamesSucceed`; `LinksBesideUnlinksAndStatsSucceed` is an expected failure.

@@ -26,39 +26,38 @@ func startEntryCacheFixture(t *testing.T) fixture {
 
 func TestGrantOfAProcessWithoutFurtherCallsFailsNoOpen(t *testing.T) {
 	f := startEntryCacheFixture(t)
-	for name, lastStatement := range map[string]string{
-		"zombie": "os._exit(0)", "computing": "while True: pass", "kernel": "while True: os.getrandom(1 << 20)",
-	} {
-		t.Run(name, func(t *testing.T) {
-			a, b := f.getPaths(name)
-			require.NoError(t, os.Mkdir(b, 0o755))
-			saveFile(t, b+"/input", "input")
-			directory := int(openFile(t, a, unix.O_PATH).Fd())
-			f.waitUntilPathIsCached(t, 0, a+"/input")
-			time.Sleep(300 * time.Millisecond) // The kernel's timeout ends, so the child gets a new grant.
-			child := exec.CommandContext(t.Context(), "python3", "-Sc",
-				"import os, sys; os.open(sys.argv[1], os.O_PATH); os.write(1, b'.')\n"+lastStatement, a)
-			output, err := child.StdoutPipe()
-			require.NoError(t, err)
-			require.NoError(t, child.Start())
-			t.Cleanup(func() { _ = child.Wait() })
-			_, err = bufio.NewReader(output).ReadByte()
-			require.NoError(t, err)
-			require.NoError(t, os.Rename(b, b+".renamed"))
-			staleCount := 0
-			for range 20 {
-				if input, err := unix.Openat(directory, "input", unix.O_RDONLY, 0); err == nil {
-					require.NoError(t, unix.Close(input))
-				} else {
-					require.ErrorIs(t, err, unix.ESTALE)
-					staleCount++
-				}
-				time.Sleep(100 * time.Millisecond)
-			}
-			knownbug.ExpectIntermittentFailure(t, "failover-2", staleCount > 0,
-				"opens give ESTALE while the child runs in the kernel or waits for a CPU")
-		})
+	staleCount := f.countStaleOpens(t, "run", "while True: os.getrandom(1 << 20)")
+	knownbug.ExpectIntermittentFailure(t, "failover-2", staleCount > 0, "opens give ESTALE beside a busy child")
+}
+
+// countStaleOpens returns how many opens in the directory name give ESTALE after its rename.
+// The last process that has looked it up runs the Python code lastStatement.
+func (f fixture) countStaleOpens(t *testing.T, name, lastStatement string) (staleCount int) {
+	a, b := f.getPaths(name)
+	require.NoError(t, os.Mkdir(b, 0o755))
+	saveFile(t, b+"/input", "input")
+	directory := int(openFile(t, a, unix.O_PATH).Fd())
+	f.waitUntilPathIsCached(t, 0, a+"/input")
+	time.Sleep(300 * time.Millisecond) // The kernel's timeout ends, so the child gets a new grant.
+	child := exec.CommandContext(t.Context(), "python3", "-Sc",
+		"import os, sys; os.open(sys.argv[1], os.O_PATH); os.write(1, b'.')\n"+lastStatement, a)
+	output, err := child.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, child.Start())
+	defer func() { _, _ = child.Process.Kill(), child.Wait() }()
+	_, err = bufio.NewReader(output).ReadByte()
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(b, b+".renamed"))
+	for range 20 {
+		if input, err := unix.Openat(directory, "input", unix.O_RDONLY, 0); err == nil {
+			require.NoError(t, unix.Close(input))
+		} else {
+			require.ErrorIs(t, err, unix.ESTALE)
+			staleCount++
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
+	return staleCount
 }
 
 func TestRmdirOfACachedDirectorySurvivesItsReplacement(t *testing.T) {

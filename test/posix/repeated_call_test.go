@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,8 +84,18 @@ func TestDelayedLookupReplyLeadsToNoMovedDirectory(t *testing.T) {
 		require.NoError(t, tracer.Start())
 		time.Sleep(300 * time.Millisecond)
 		var status unix.Stat_t
-		results := make(chan error, 1)
-		go func() { results <- unix.Fstatat(parent, name+"/result", &status, 0) }()
+		results, threads := make(chan error, 1), make(chan int, 1)
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			threads <- unix.Gettid()
+			results <- unix.Fstatat(parent, name+"/result", &status, 0)
+		}()
+		callPath := fmt.Sprintf("/proc/self/task/%d/syscall", <-threads)
+		require.Eventually(t, func() bool {
+			call, _ := os.ReadFile(callPath)
+			return len(results) > 0 || strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_NEWFSTATAT, " "))
+		}, time.Minute, pollInterval, "the walk must begin before the rename")
 		time.Sleep(200 * time.Millisecond)
 		require.NoError(t, os.Rename(b, b+".archive"))
 		saveFile(t, b+".archive/result", "a size that it never had at its old path")

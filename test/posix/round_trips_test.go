@@ -79,7 +79,7 @@ func testChmodUndoesChangeOfOtherMount(t *testing.T, f fixture) {
 	require.Equal(t, mode, statPath(t, b).Mode)
 }
 
-// The bound is on the minimum, because a count can include the mount's background calls.
+// The bound has a margin, because a count can include the mount's background calls.
 func testFstatAfterOpenMakesOneCall(t *testing.T, f fixture) {
 	writerCallCount, readerCallCount := 0, 0
 	for index := range repetitionCount {

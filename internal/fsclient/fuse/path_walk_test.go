@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"os/exec"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -10,8 +11,35 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/leasecache"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
+
+func TestGrantEndsWithoutAFurtherCallOfItsThread(t *testing.T) {
+	for name, script := range map[string]string{"zombie": "exit", "computing": "while :; do :; done"} {
+		t.Run(name, func(t *testing.T) {
+			child := exec.CommandContext(t.Context(), "sh", "-c", script)
+			require.NoError(t, child.Start())
+			t.Cleanup(func() { _ = child.Wait() })
+			thread := threadID(child.Process.Pid)
+			require.Eventually(t, func() bool { return procfs.IsZombie(thread) || procfs.ReadUserTicks(thread) > 5 },
+				time.Minute, time.Millisecond)
+			entries, err := newEntryCache()
+			require.NoError(t, err)
+			var entry entrycache.Entry
+			key := leasepb.MakeEntryKey(1, name)
+			for timeout := time.Duration(0); timeout == 0; time.Sleep(10 * time.Millisecond) {
+				if lookupStart, isEligible := entries.BeginLookup(&entry, entrycache.Thread(thread)); isEligible {
+					timeout = entries.Grant(lookupStart, key, time.Minute)
+				}
+			}
+			(&fileSystem{entries: entries}).confirmGrantAfterCall(thread)
+			entries.Release(key) // An unconfirmed grant delays this until the lease has expired.
+			require.False(t, entries.IsOverdue(&entry, leasecache.ReadBootClock))
+		})
+	}
+}
 
 // An election can delay the kernel's second attempt until other threads have
 // received a new grant. A second ESTALE would reach the program.

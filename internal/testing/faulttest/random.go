@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,7 +37,7 @@ func (s *session) checkWorkloadDuring(disturb func() error, isTolerated bool) er
 		return err
 	}
 	stopMonitor := s.startStatusMonitor()
-	faultErr := disturb()
+	faultErr := runSteps(s.waitUntilRecording, disturb)
 	// The history up to a failure to recover may explain it, so it is checked either way.
 	faultErr = errors.Join(faultErr, s.EndFaults(), stopRecorder())
 	samples := stopMonitor()
@@ -90,6 +91,21 @@ func (s *session) startRecorder(path string) (stop func() error, err error) {
 				s.dumpStacks())
 		}
 	}, nil
+}
+
+// waitUntilRecording waits for the workload's first object, because its setup needs working mounts.
+func (s *session) waitUntilRecording() error {
+	ctx, cancel := context.WithTimeout(s.ctx, testbed.RecoveryTimeout)
+	defer cancel()
+	for {
+		objects, err := fs.Glob(os.DirFS(s.MountPaths[0]), "faulttest-"+DefaultRunName+"-*/*")
+		if len(objects) > 0 || err != nil {
+			return err
+		}
+		if err := testbed.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return fmt.Errorf("the recorder has created no object: %w", err)
+		}
+	}
 }
 
 // dumpStacks ends the mounts with a stack dump in their logs.
