@@ -2,6 +2,7 @@ package posix
 
 import (
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ func TestConfirmedSaves(t *testing.T) {
 	runCases(t, startCluster(t),
 		testFsyncSavesAlthoughAnotherHolderIsKilled,
 		testSaveOfKilledMappingKeepsNewerVersion,
+		testRestartedJobDoesNotWaitForAKilledMapping,
 		testMappingWithoutDescriptorReplacesEarlierSave,
 		testHandOffAfterAnotherSaveKeepsWrittenBytes,
 		testSynchronousDescriptorSavesEveryChange,
@@ -70,6 +72,21 @@ func testSaveOfKilledMappingKeepsNewerVersion(t *testing.T, f fixture) {
 		return f.readMetric(t, 0, metric) > discardedCount || statPath(t, f.b+"/file").Size != 3
 	})
 	require.Equal(t, "\x00\x00\x00", loadFile(t, f.a+"/file"))
+}
+
+func testRestartedJobDoesNotWaitForAKilledMapping(t *testing.T, f fixture) {
+	job := startSteppedProgram(t, f.a, mapWithoutDescriptor)
+	job.requireLine("stored")
+	resumeStorage := f.pauseStorageNodes(t)
+	defer resumeStorage()
+	job.killProcess()
+	outputs := make(chan string, 1)
+	go func() {
+		output, _ := exec.Command("sh", "-c", `: > "$0"; wc -c < "$0"`, f.b+"/file").CombinedOutput()
+		outputs <- string(output)
+	}()
+	waitUntil(t, "the restarted job has ended", func() bool { return len(outputs) > 0 })
+	require.Equal(t, "0\n", <-outputs)
 }
 
 func testMappingWithoutDescriptorReplacesEarlierSave(t *testing.T, f fixture) {

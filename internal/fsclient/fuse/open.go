@@ -137,7 +137,8 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	if request.IsCreator {
 		viewFlags &^= syscall.O_TRUNC
 	}
-	view, err := fs.selectView(ctx, thread, dentryKey{parent, name}, result.ToState(), getNodeRequest(viewFlags))
+	view, err := fs.selectView(ctx, thread, dentryKey{parent, name}, result.ToState(),
+		getNodeRequest(viewFlags), viewFlags)
 	if err != nil {
 		return fs.toStatus(err)
 	}
