@@ -12,4 +12,4 @@ because two programs that create and size one output would mix their bytes again
 
 **Cost:** None.
 
-**Test:** None for this order. `TestDescriptorsKeepTheirBaseVersion` checks the rule for writes.
+**Test:** `TestCreatorTruncatesToTheSizeOfAnotherSave`, an expected failure.

@@ -154,7 +154,7 @@ func (fs *fileSystem) selectViewForCall(
 		kind = openfile.SharedView
 	}
 	kind = cmp.Or(tracked.request, kind)
-	if view, err = fs.selectView(ctx, thread, at, state, kind, flags); err != nil || kind != openfile.SharedView {
+	if view, err = fs.selectView(ctx, thread, at, state, kind); err != nil || kind != openfile.SharedView {
 		return view, kind, err
 	}
 	n := fs.nodes.get(nodeID(view.ID))
@@ -167,21 +167,19 @@ func (fs *fileSystem) selectViewForCall(
 	if needsNewNode {
 		view.Release()
 		kind = openfile.AnchorView
-		view, err = fs.selectView(ctx, thread, at, state, kind, flags)
+		view, err = fs.selectView(ctx, thread, at, state, kind)
 	}
 	return view, kind, err
 }
 
 // selectView returns a reference to a view of the regular file that thread has found at a dentry key.
 func (fs *fileSystem) selectView(
-	ctx context.Context, thread threadID, at dentryKey, state metaclient.State, kind openfile.ViewKind, flags int,
+	ctx context.Context, thread threadID, at dentryKey, state metaclient.State, kind openfile.ViewKind,
 ) (*openfile.View, error) {
 	file := fs.files.AcquireFile(state)
 	defer file.Release()
 	file.SetName(at.parent.inode.number, at.name)
-	return file.SelectView(ctx, openfile.ViewRequest{
-		Kind: kind, Thread: thread, NewID: fs.lastID.Add(1), Truncates: flags&syscall.O_TRUNC != 0,
-	})
+	return file.SelectView(ctx, openfile.ViewRequest{Kind: kind, Thread: thread, NewID: fs.lastID.Add(1)})
 }
 
 // selectSpecialNode returns a node for a symbolic link or a special file. The caller holds i.mu.

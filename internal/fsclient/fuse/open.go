@@ -137,8 +137,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	if request.IsCreator {
 		viewFlags &^= syscall.O_TRUNC
 	}
-	view, err := fs.selectView(ctx, thread, dentryKey{parent, name}, result.ToState(),
-		getNodeRequest(viewFlags), viewFlags)
+	view, err := fs.selectView(ctx, thread, dentryKey{parent, name}, result.ToState(), getNodeRequest(viewFlags))
 	if err != nil {
 		return fs.toStatus(err)
 	}

@@ -30,20 +30,6 @@ const (
 	closingSavePid = 1
 )
 
-// makeOrphanedSavePid replaces closingSavePid if the opener has exited. That save is dropped once a version follows
-// versionID, so neither an open with O_TRUNC nor a lookup of such a version depends on it.
-func makeOrphanedSavePid(versionID uint64) uint32 { return uint32(versionID) | 1<<31 }
-
-func (f *File) chooseClosingSavePid() uint32 {
-	handles := evaluate(f, func() []*Handle { return slices.Clone(f.handles) })
-	if slices.ContainsFunc(handles, func(h *Handle) bool {
-		return h.IsWritable() && !procfs.HasExited(h.openerProcess) && !procfs.IsZombie(h.openerProcess)
-	}) {
-		return closingSavePid
-	}
-	return makeOrphanedSavePid(evaluate(f, f.getNewestIDLocked))
-}
-
 // saveLock is a lock of LOCK_CLASS_SAVE that this client holds or is taking.
 type saveLock struct {
 	// ready is closed when the lock call has returned, or after pendingSaveTimeout.
@@ -93,9 +79,6 @@ func (v *View) waitForSaveLockExpiry(ctx context.Context, isCloseAnnounced bool)
 			pid = closingSavePid
 		}
 		if isSlowClose := pid != 0; isSlowClose != isCloseAnnounced {
-			if isSlowClose {
-				pid = f.chooseClosingSavePid()
-			}
 			waitForEnd := func() { v.waitForSaveLockExpiry(ctx, isSlowClose) }
 			<-f.holdLock(ctx, namespacepb.LockClass_LOCK_CLASS_SAVE, pid, waitForEnd)
 			return
@@ -210,7 +193,7 @@ func (f *File) expireSaveLockLocked() bool {
 }
 
 // waitForPendingSave observes the state after another mount's save, if a state has announced one.
-func (f *File) waitForPendingSave(ctx context.Context, truncates bool) error {
+func (f *File) waitForPendingSave(ctx context.Context) error {
 	f.mu.Lock()
 	announcingState, isLocal := f.pendingSaveState, f.saveLock != nil
 	isMappedLocally := slices.ContainsFunc(f.views, func(v *View) bool { return v.mapping.lock != nil })
@@ -232,12 +215,6 @@ func (f *File) waitForPendingSave(ctx context.Context, truncates bool) error {
 			return err
 		}
 		isHeld = conflict != nil && (conflict.Pid == closingSavePid || time.Now().Before(deadline))
-		if !isHeld && conflict.GetPid() > closingSavePid {
-			if err := f.Refresh(ctx); err != nil || truncates {
-				return err // Other lookups must still wait.
-			}
-			isHeld = conflict.Pid == makeOrphanedSavePid(evaluate(f, f.getNewestIDLocked))
-		}
 	}
 	if err := f.Refresh(ctx); err != nil {
 		return err

@@ -95,13 +95,11 @@ type ViewRequest struct {
 	Thread procfs.ThreadID
 	// NewID becomes the ID of the view if that is new.
 	NewID uint64
-	// Truncates is set for an open with O_TRUNC.
-	Truncates bool
 }
 
 // SelectView returns a reference to the view that a lookup of the file must return.
 func (f *File) SelectView(ctx context.Context, request ViewRequest) (*View, error) {
-	if err := f.waitForPendingSave(ctx, request.Truncates); err != nil {
+	if err := f.waitForPendingSave(ctx); err != nil {
 		return nil, err
 	}
 	var source *workingCopy
