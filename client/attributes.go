@@ -66,8 +66,14 @@ func (c *Client) setAttributes(
 	ctx context.Context, operation, path string, changes *namespacepb.AttributeChanges,
 ) error {
 	state, err := c.resolvePath(ctx, path, followLink)
+	if err != nil {
+		return wrapPathError(operation, path, err)
+	}
+	file := c.files.AcquireFile(state)
+	defer file.Release()
+	result, err := c.meta.SetAttributes(ctx, c.caller, state.GetInode(), changes)
 	if err == nil {
-		_, err = c.meta.SetAttributes(ctx, c.caller, state.GetInode(), changes)
+		file.ObserveChanges(result.ToState(), changes)
 	}
 	return wrapPathError(operation, path, err)
 }
