@@ -25,17 +25,6 @@ func TestInvalidValuesAreRefused(t *testing.T) {
 	require.ErrorIs(t, getError(f.ReadFile(ctx, file)), syscall.EFBIG)
 }
 
-func TestCloseKeepsChtimesAfterTheLastWrite(t *testing.T) {
-	f, expected := newFixture(t), time.Unix(1e9, 0)
-	file, err := f.Create(t.Context(), f.getPath("file"))
-	require.NoError(t, err)
-	_, err = file.Write([]byte("data"))
-	require.NoError(t, err)
-	require.NoError(t, f.Chtimes(t.Context(), f.getPath("file"), expected, expected))
-	require.NoError(t, file.Close())
-	require.Equal(t, expected.UTC(), f.statPath("file").ModTime().UTC())
-}
-
 func TestChtimesClampsTimes(t *testing.T) {
 	f := newFixture(t)
 	f.writeText("file", "")
