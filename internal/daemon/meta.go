@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,12 +18,26 @@ import (
 
 // RunMeta runs a metadata node until ctx ends or the node fails.
 func RunMeta(ctx context.Context, file *config.File) error {
+	for {
+		current, err := applyInheritedSettings(ctx, file)
+		if err == nil {
+			err = runMetaNode(ctx, current)
+		}
+		if !errors.Is(err, errSettingsInherited) {
+			return err
+		}
+	}
+}
+
+func runMetaNode(parent context.Context, file *config.File) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
 	auditLog, err := audit.Open(logOutput, file.Meta.AuditLogFile)
 	if err != nil {
 		return fmt.Errorf("meta.audit_log_file: %w", err)
 	}
 	defer auditLog.Close()
-	return runServer(ctx, file, pki.RoleMeta, func(p *process) (serverNode, error) {
+	err = runServer(ctx, file, pki.RoleMeta, func(p *process) (serverNode, error) {
 		p.endpoint.Server.SetAuditor(auditLog.RecordCall)
 		if err := p.persistRevocations(ctx); err != nil {
 			return nil, err
@@ -55,14 +71,21 @@ func RunMeta(ctx context.Context, file *config.File) error {
 			StorageOutTimeout:  file.Meta.StorageOutTimeout.Duration,
 			DomainOutTimeout:   file.Meta.DomainOutTimeout.Duration,
 			GCInterval:         file.Meta.GCInterval.Duration,
-			Retention:          convertOptionalDuration(file.Meta.Retention),
+			Retention:          getRetention(file.Meta),
 		})
 		if err != nil {
 			return nil, err
 		}
 		enrollment.ServeCertificates(p.endpoint, authority, node.RecordNames, auditLog.GetCommandLogger(), file.Meta)
+		if file.Meta.Inherit {
+			go func() { cancel(p.waitForSettings(ctx)) }()
+		}
 		return node, nil
 	})
+	if parent.Err() != nil {
+		return err
+	}
+	return cmp.Or(err, context.Cause(ctx))
 }
 
 // convertOptionalDuration converts a key in which 0 means off to an option in

@@ -21,6 +21,8 @@ type Meta struct {
 	// because each costs a write and the file needs rotation (journal/scoped-credentials.md).
 	// Set it where changes must be attributable to users.
 	AuditLogFile string `toml:"audit_log_file,omitempty"`
+	// Inherit makes the node copy the absent keys from another metadata node. A join sets it if it has got none.
+	Inherit bool `toml:"inherit,omitempty"`
 }
 
 // Storage is the [storage] section, which storage nodes read.

@@ -43,6 +43,7 @@ func ServeCertificates(
 ) {
 	settings.CacheSize = config.ByteSize{} // It depends on the machine.
 	nodepb.Certify.Handle(endpoint.Server, issuer{endpoint, authority, recordNames, logger, settings}.issueCertificate)
+	serveSettings(endpoint.Server, settings)
 }
 
 func (i issuer) issueCertificate(ctx context.Context, request *nodepb.CertifyRequest) (*nodepb.CertifyResponse, error) {

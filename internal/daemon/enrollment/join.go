@@ -11,13 +11,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
 
 // roleDefaults lets one machine run one node of each role without conflicts.
@@ -105,10 +102,7 @@ func Join(ctx context.Context, token *Token, directory, name string, file config
 	identity, response, err := requestIdentity(ctx, endpoint, token.MetaAddresses, name)
 	if fserr.Is(err, fserr.Unavailable) && member.Authority != nil && ctx.Err() == nil {
 		// The repair of a cluster without a control leader may need these roles.
-		if identity, err = member.Authority.IssueIdentity(pki.Principal{Name: name, Role: role}); err == nil &&
-			role == pki.RoleMeta {
-			response, err = requestSettings(ctx, identity, token.MetaAddresses)
-		}
+		identity, err = member.Authority.IssueIdentity(pki.Principal{Name: name, Role: role})
 	} else if err == nil && role == pki.RoleMeta {
 		member.Authority, err = pki.DecodeAuthority(response.Authority)
 	}
@@ -116,21 +110,12 @@ func Join(ctx context.Context, token *Token, directory, name string, file config
 		return "", err
 	}
 	member.Identity = identity
-	if err := toml.Unmarshal(response.GetMetaSettings(), &member.Config.Meta); err != nil {
-		return "", fmt.Errorf("decode the cluster's [meta] section: %w", err)
+	if role == pki.RoleMeta {
+		if err := member.copySettings(ctx, response.GetMetaSettings()); err != nil {
+			return "", fmt.Errorf("copy the cluster's [meta] section: %w", err)
+		}
 	}
 	return member.Save(directory, stem)
-}
-
-// requestSettings asks for a renewal, which needs no control leader. The response is nil if no node answers.
-func requestSettings(ctx context.Context, identity *pki.Identity, addresses []string) (*nodepb.CertifyResponse, error) {
-	endpoint := rpc.NewEndpoint(identity)
-	defer endpoint.Close()
-	_, response, err := requestIdentity(ctx, endpoint, addresses, identity.Name)
-	if fserr.Is(err, fserr.Unavailable) {
-		err = ctx.Err()
-	}
-	return response, err
 }
 
 // findExpiredIdentity returns the credentials of the configuration at configPath and their path,

@@ -11,9 +11,9 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func TestJoinReplacesOnlyExpiredCredentials(t *testing.T) {
@@ -66,6 +66,33 @@ func TestJoinWithoutAControlLeaderCopiesTheSettings(t *testing.T) {
 	require.Equal(t, settings, f.joinWithAuthority())
 
 	f.addresses = f.addresses[:1]
-	knownbug.ExpectFailure(t, "runbooks-11", f.joinWithAuthority().Retention == nil,
-		"a node that joins while no metadata node runs has the default retention")
+	require.Equal(t, config.Meta{Inherit: true}, f.joinWithAuthority())
+}
+
+func TestSettingsAreInheritedOnlyFromANodeThatKnowsThem(t *testing.T) {
+	f, retention := newIssuerFixture(t), &config.Duration{Duration: 720 * time.Hour}
+	endpoint, _ := f.NewEndpoint(pki.RoleMeta)
+	file := &config.File{
+		CredentialsFile: filepath.Join(t.TempDir(), "meta.pem"), Meta: config.Meta{Inherit: true, AuditLogFile: "/own"},
+	}
+	addPeer := func() *rpc.Server {
+		peer, address := f.NewEndpoint(pki.RoleMeta)
+		file.MetaAddresses = append(file.MetaAddresses, address)
+		return peer.Server
+	}
+	serveSettings(addPeer(), file.Meta)
+	_, err := InheritSettings(t.Context(), endpoint, file)
+	require.ErrorIs(t, err, ErrSettingsUnknown)
+
+	addPeer() // Like a node of release 0.4.0, it lacks the method.
+	_, err = InheritSettings(t.Context(), endpoint, file)
+	require.ErrorIs(t, err, errSettingsNotServed)
+
+	serveSettings(addPeer(), config.Meta{Retention: retention, AuditLogFile: "/other"})
+	for range 2 {
+		settings, err := InheritSettings(t.Context(), endpoint, file)
+		require.NoError(t, err)
+		require.Equal(t, config.Meta{Retention: retention, AuditLogFile: "/own"}, settings)
+		file.MetaAddresses = nil
+	}
 }

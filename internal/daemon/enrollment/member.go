@@ -52,6 +52,10 @@ func (m *Member) Save(directory, stem string) (string, error) {
 	if err := file.Validate(); err != nil {
 		return "", err
 	}
+	// An earlier configuration may have inherited other settings.
+	if err := os.RemoveAll(filepath.Join(directory, file.GetStatePath(inheritedSettingsSuffix))); err != nil {
+		return "", err
+	}
 	if m.Authority != nil {
 		file.AuthorityFile = AuthorityFileName
 		if err := saveAuthority(filepath.Join(directory, AuthorityFileName), m.Authority); err != nil {

@@ -36,17 +36,22 @@ func Renew(ctx context.Context, endpoint *rpc.Endpoint, file *config.File) error
 	return nil
 }
 
+// listMetaAddresses returns the addresses in the cluster map, and then the other ones in file.
+func listMetaAddresses(endpoint *rpc.Endpoint, file *config.File) []string {
+	addresses := slices.Clone(endpoint.MetaAddresses.Load())
+	for _, address := range file.MetaAddresses {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
 func obtainRenewedIdentity(ctx context.Context, endpoint *rpc.Endpoint, file *config.File) (*pki.Identity, error) {
 	current := endpoint.Identity
 	expiryErr := current.CheckExpiry(endpoint.Clock.GetTime())
 	if expiryErr == nil {
-		addresses := slices.Clone(endpoint.MetaAddresses.Load())
-		for _, address := range file.MetaAddresses {
-			if !slices.Contains(addresses, address) {
-				addresses = append(addresses, address)
-			}
-		}
-		renewed, _, err := requestIdentity(ctx, endpoint, addresses, current.Name)
+		renewed, _, err := requestIdentity(ctx, endpoint, listMetaAddresses(endpoint, file), current.Name)
 		return renewed, err
 	}
 	// No node accepts an expired certificate, so only the authority's key can replace it.

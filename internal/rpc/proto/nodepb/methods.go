@@ -14,6 +14,9 @@ var (
 	Certify = rpc.NewMethod[CertifyRequest, CertifyResponse](2, "node.Certify", pki.RoleAny|pki.RoleToken)
 	// SampleActivity counts the calls that a node serves during an interval.
 	SampleActivity = rpc.NewMethod[SampleActivityRequest, Activity](3, "node.SampleActivity", pki.RoleAdmin)
+	// GetMetaSettings is answered by every metadata node.
+	GetMetaSettings = rpc.NewMethod[GetMetaSettingsRequest, GetMetaSettingsResponse](
+		7, "node.GetMetaSettings", pki.RoleMeta)
 	// ReadClock is answered by every metadata and storage node.
 	ReadClock = rpc.NewMethod[ReadClockRequest, ClockReading](8, "node.ReadClock", pki.RoleMeta)
 )

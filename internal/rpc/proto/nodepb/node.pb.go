@@ -229,6 +229,87 @@ func (x *CertifyResponse) GetMetaSettings() []byte {
 	return nil
 }
 
+type GetMetaSettingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMetaSettingsRequest) Reset() {
+	*x = GetMetaSettingsRequest{}
+	mi := &file_nodepb_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMetaSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMetaSettingsRequest) ProtoMessage() {}
+
+func (x *GetMetaSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMetaSettingsRequest.ProtoReflect.Descriptor instead.
+func (*GetMetaSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{4}
+}
+
+type GetMetaSettingsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CertifyResponse.
+	MetaSettings  []byte `protobuf:"bytes,1,opt,name=meta_settings,json=metaSettings,proto3" json:"meta_settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMetaSettingsResponse) Reset() {
+	*x = GetMetaSettingsResponse{}
+	mi := &file_nodepb_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMetaSettingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMetaSettingsResponse) ProtoMessage() {}
+
+func (x *GetMetaSettingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMetaSettingsResponse.ProtoReflect.Descriptor instead.
+func (*GetMetaSettingsResponse) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetMetaSettingsResponse) GetMetaSettings() []byte {
+	if x != nil {
+		return x.MetaSettings
+	}
+	return nil
+}
+
 type SampleActivityRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most a minute.
@@ -239,7 +320,7 @@ type SampleActivityRequest struct {
 
 func (x *SampleActivityRequest) Reset() {
 	*x = SampleActivityRequest{}
-	mi := &file_nodepb_node_proto_msgTypes[4]
+	mi := &file_nodepb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +332,7 @@ func (x *SampleActivityRequest) String() string {
 func (*SampleActivityRequest) ProtoMessage() {}
 
 func (x *SampleActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[4]
+	mi := &file_nodepb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +345,7 @@ func (x *SampleActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleActivityRequest.ProtoReflect.Descriptor instead.
 func (*SampleActivityRequest) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{4}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SampleActivityRequest) GetDurationNanoseconds() int64 {
@@ -291,7 +372,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_nodepb_node_proto_msgTypes[5]
+	mi := &file_nodepb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +384,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[5]
+	mi := &file_nodepb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +397,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{5}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Activity) GetClients() []*Counter {
@@ -358,7 +439,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_nodepb_node_proto_msgTypes[6]
+	mi := &file_nodepb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +451,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[6]
+	mi := &file_nodepb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +464,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{6}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Counter) GetKey() []byte {
@@ -415,7 +496,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_nodepb_node_proto_msgTypes[7]
+	mi := &file_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +508,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[7]
+	mi := &file_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +521,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 // ClockReading is a server's time at one instant, in nanoseconds since the Unix epoch.
@@ -455,7 +536,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_nodepb_node_proto_msgTypes[8]
+	mi := &file_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +548,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[8]
+	mi := &file_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +561,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClockReading) GetWallTimeNanoseconds() int64 {
@@ -513,7 +594,10 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x0fCertifyResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x12#\n" +
-	"\rmeta_settings\x18\x03 \x01(\fR\fmetaSettings\"J\n" +
+	"\rmeta_settings\x18\x03 \x01(\fR\fmetaSettings\"\x18\n" +
+	"\x16GetMetaSettingsRequest\">\n" +
+	"\x17GetMetaSettingsResponse\x12#\n" +
+	"\rmeta_settings\x18\x01 \x01(\fR\fmetaSettings\"J\n" +
 	"\x15SampleActivityRequest\x121\n" +
 	"\x14duration_nanoseconds\x18\x01 \x01(\x03R\x13durationNanoseconds\"\xcc\x01\n" +
 	"\bActivity\x12.\n" +
@@ -543,23 +627,25 @@ func file_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_nodepb_node_proto_rawDescData
 }
 
-var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_nodepb_node_proto_goTypes = []any{
-	(*PingRequest)(nil),           // 0: vulcan.node.PingRequest
-	(*PingResponse)(nil),          // 1: vulcan.node.PingResponse
-	(*CertifyRequest)(nil),        // 2: vulcan.node.CertifyRequest
-	(*CertifyResponse)(nil),       // 3: vulcan.node.CertifyResponse
-	(*SampleActivityRequest)(nil), // 4: vulcan.node.SampleActivityRequest
-	(*Activity)(nil),              // 5: vulcan.node.Activity
-	(*Counter)(nil),               // 6: vulcan.node.Counter
-	(*ReadClockRequest)(nil),      // 7: vulcan.node.ReadClockRequest
-	(*ClockReading)(nil),          // 8: vulcan.node.ClockReading
+	(*PingRequest)(nil),             // 0: vulcan.node.PingRequest
+	(*PingResponse)(nil),            // 1: vulcan.node.PingResponse
+	(*CertifyRequest)(nil),          // 2: vulcan.node.CertifyRequest
+	(*CertifyResponse)(nil),         // 3: vulcan.node.CertifyResponse
+	(*GetMetaSettingsRequest)(nil),  // 4: vulcan.node.GetMetaSettingsRequest
+	(*GetMetaSettingsResponse)(nil), // 5: vulcan.node.GetMetaSettingsResponse
+	(*SampleActivityRequest)(nil),   // 6: vulcan.node.SampleActivityRequest
+	(*Activity)(nil),                // 7: vulcan.node.Activity
+	(*Counter)(nil),                 // 8: vulcan.node.Counter
+	(*ReadClockRequest)(nil),        // 9: vulcan.node.ReadClockRequest
+	(*ClockReading)(nil),            // 10: vulcan.node.ClockReading
 }
 var file_nodepb_node_proto_depIdxs = []int32{
-	6, // 0: vulcan.node.Activity.clients:type_name -> vulcan.node.Counter
-	6, // 1: vulcan.node.Activity.directories:type_name -> vulcan.node.Counter
-	6, // 2: vulcan.node.Activity.blocks:type_name -> vulcan.node.Counter
-	6, // 3: vulcan.node.Activity.users:type_name -> vulcan.node.Counter
+	8, // 0: vulcan.node.Activity.clients:type_name -> vulcan.node.Counter
+	8, // 1: vulcan.node.Activity.directories:type_name -> vulcan.node.Counter
+	8, // 2: vulcan.node.Activity.blocks:type_name -> vulcan.node.Counter
+	8, // 3: vulcan.node.Activity.users:type_name -> vulcan.node.Counter
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -578,7 +664,7 @@ func file_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nodepb_node_proto_rawDesc), len(file_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
