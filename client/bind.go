@@ -49,19 +49,9 @@ func (c *Client) findListedEntry(ctx context.Context, path string, listed *Attri
 	if namedErr == nil && named.GetInode() == inode {
 		return named, nil
 	}
-	state, err := c.meta.GetState(ctx, inode)
-	if errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.LinkCount == 0 {
-		return named, namedErr
-	}
-	if err != nil {
-		return state, err
-	}
-	// A link elsewhere followed by an unlink is a move, and keeps the link count. With an equal ctime,
-	// the listing has read the attributes after the name ended.
-	if state.Attributes.LinkCount < listed.LinkCount || state.Attributes.CtimeNs == listed.ChangeTime.UnixNano() {
-		if isRemoved, err := c.isLinkRemoved(ctx, path, inode); isRemoved || err != nil {
-			return named, cmp.Or(err, namedErr)
-		}
+	state, isRemoved, err := c.readListedInode(ctx, path, listed)
+	if isRemoved || err != nil {
+		return named, cmp.Or(err, namedErr)
 	}
 	entries, err := c.ReadDir(ctx, path[:strings.LastIndexByte(path, '/')+1]+".")
 	if ignoreRemoval(err) != nil || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
@@ -70,7 +60,31 @@ func (c *Client) findListedEntry(ctx context.Context, path string, listed *Attri
 	}) {
 		return state, err
 	}
+	// A link that was renamed before the first read may have been removed before ReadDir.
+	if _, isRemoved, err = c.readListedInode(ctx, path, listed); isRemoved || err != nil {
+		return named, cmp.Or(err, namedErr)
+	}
 	return named, cmp.Or(ignoreRemoval(namedErr), errors.New("the entry has left its directory since it was listed"))
+}
+
+// readListedInode returns the state of an inode that path no longer names, and whether that link was removed.
+func (c *Client) readListedInode(
+	ctx context.Context, path string, listed *Attributes,
+) (state metaclient.State, isRemoved bool, err error) {
+	inode := ids.Inode(listed.Inode)
+	state, err = c.meta.GetState(ctx, inode)
+	if errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.LinkCount == 0 {
+		return state, true, nil
+	}
+	if err != nil {
+		return state, false, err
+	}
+	// A link elsewhere followed by an unlink is a move, and keeps the link count. With an equal ctime,
+	// the listing has read the attributes after the name ended.
+	if state.Attributes.LinkCount < listed.LinkCount || state.Attributes.CtimeNs == listed.ChangeTime.UnixNano() {
+		isRemoved, err = c.isLinkRemoved(ctx, path, inode)
+	}
+	return state, isRemoved, err
 }
 
 // isLinkRemoved reports whether the retained history shows that the link to inode at path was removed or

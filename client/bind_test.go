@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // createListedFile creates root/log, with a second link in root/archive, and returns its attributes.
@@ -77,8 +75,7 @@ func TestBindEntryDuringRenameAndRemovalOfAHardLink(t *testing.T) {
 	const roundCount = 200
 	files, root, _ := createListedFile(t)
 	ctx, path := t.Context(), root+"/log"
-	isReportedAsMove := false
-	for round := 0; round < roundCount && !isReportedAsMove; round++ {
+	for range roundCount {
 		info, err := files.Lstat(ctx, path)
 		require.NoError(t, err)
 		removalResult := make(chan error, 1)
@@ -88,12 +85,9 @@ func TestBindEntryDuringRenameAndRemovalOfAHardLink(t *testing.T) {
 			_, _, err = files.BindEntry(ctx, path, info.Sys().(*Attributes))
 		}
 		require.NoError(t, <-removalResult)
-		if isReportedAsMove = !errors.Is(err, fs.ErrNotExist); isReportedAsMove {
-			require.ErrorContains(t, err, "has left its directory")
-		}
+		require.ErrorIs(t, err, fs.ErrNotExist)
 		require.NoError(t, files.Link(ctx, root+"/archive/link", path))
 	}
-	knownbug.ExpectIntermittentFailure(t, "truncations-7", isReportedAsMove, "a removed hard link is reported as moved")
 }
 
 // A listing reads the attributes of an inode on another shard after its entry.
