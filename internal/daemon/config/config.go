@@ -74,7 +74,9 @@ func Load(path string) (*File, error) {
 	}
 	for _, field := range file.listPathFields() {
 		if *field != "" && !filepath.IsAbs(*field) {
-			*field = filepath.Join(filepath.Dir(path), *field)
+			if *field, err = resolveRelativePath(filepath.Dir(path), *field); err != nil {
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
 		}
 	}
 	return file, nil
