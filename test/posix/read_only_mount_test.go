@@ -76,13 +76,14 @@ func testReferencedLastPageGrows(t *testing.T, f fixture) {
 }
 
 func testWritableBindMountRefusesChanges(t *testing.T, f fixture) {
-	runShell(t, f.a, "mkdir directory; echo -n data > file")
+	runShell(t, f.a, "mkdir directory; mkfifo fifo; echo -n data > file")
 	require.NoError(t, unix.Setxattr(f.a+"/file", "user.name", []byte("value"), 0))
 	bound := t.TempDir()
 	bindMount(t, f.b, bound)
 	require.NoError(t, unix.Mount("", bound, "", unix.MS_BIND|unix.MS_REMOUNT, ""))
 	file, absent := bound+"/file", bound+"/absent"
 	for name, err := range map[string]error{
+		"access":      unix.Access(file, unix.W_OK),
 		"open":        os.WriteFile(file, nil, 0o644),
 		"create":      os.WriteFile(absent, nil, 0o644),
 		"truncate":    os.Truncate(file, 0),
@@ -100,6 +101,7 @@ func testWritableBindMountRefusesChanges(t *testing.T, f fixture) {
 	} {
 		require.ErrorIs(t, err, unix.EROFS, name)
 	}
+	require.NoError(t, unix.Access(bound+"/fifo", unix.W_OK))
 	require.Equal(t, "data", loadFile(t, file))
 }
 

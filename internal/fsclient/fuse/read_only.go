@@ -19,7 +19,7 @@ import (
 
 // violatesReadOnly reports whether request would change a file system that Options.ReadOnly protects.
 func (d *dispatcher) violatesReadOnly(request requestloop.Request) bool {
-	if !d.fs.options.ReadOnly || d.wasRemountedWritable.Load() || !isChangeRequest(request) {
+	if !d.fs.options.ReadOnly || d.wasRemountedWritable.Load() || !d.fs.isChangeRequest(request) {
 		return false
 	}
 	if !d.fs.isMountPointWritable() {
@@ -30,10 +30,14 @@ func (d *dispatcher) violatesReadOnly(request requestloop.Request) bool {
 }
 
 // isChangeRequest omits the requests that need a writable handle.
-func isChangeRequest(request requestloop.Request) bool {
+func (fs *fileSystem) isChangeRequest(request requestloop.Request) bool {
 	switch requestloop.GetInput[fuse.InHeader](request).Opcode {
 	case requestloop.OpcodeOpen:
 		return openfile.IsWritable(int(requestloop.GetInput[fuse.OpenIn](request).Flags))
+	case requestloop.OpcodeAccess: // FIFOs, sockets and devices stay writable.
+		input := requestloop.GetInput[fuse.AccessIn](request)
+		n := fs.nodes.get(nodeID(input.NodeId))
+		return input.Mask&unix.W_OK != 0 && n != nil && (n.inode.isDirectory() || n.inode.fileType == unix.S_IFREG)
 	case requestloop.OpcodeSetAttr, requestloop.OpcodeSetXattr, requestloop.OpcodeRemoveXattr,
 		requestloop.OpcodeCreate, requestloop.OpcodeMknod, requestloop.OpcodeMkdir, requestloop.OpcodeSymlink,
 		requestloop.OpcodeLink, requestloop.OpcodeUnlink, requestloop.OpcodeRmdir,

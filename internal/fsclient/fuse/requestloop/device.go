@@ -24,6 +24,7 @@ const (
 	OpcodeListXattr   = 23
 	OpcodeRemoveXattr = 24
 	OpcodeReadDir     = 28
+	OpcodeAccess      = 34
 	OpcodeCreate      = 35
 	OpcodeInterrupt   = 36
 	OpcodeIoctl       = 39
