@@ -1,4 +1,4 @@
-# `mv` of a file onto itself through two mounts deletes it (open)
+# `mv` of a file onto itself through two mounts deletes it
 
 **Found by:** an independent model that tested real programs on the mount.
 
@@ -7,7 +7,12 @@
 **Cause:** The kernel gives each mount its own `st_dev`, so `mv` takes the two paths for different files. After `EXDEV` it unlinks the
 destination, and then opens the source.
 
-**No fix was built:** FUSE attributes have no field for `st_dev`, and the kernel gives `EXDEV` without a request. The UNLINK is the
-same request that `rm` sends. Bind mounts of one mount share its `st_dev`.
+**Fix:** FUSE attributes have no field for `st_dev`, and the UNLINK is the same request that `rm` sends. So if the caller is named `mv`,
+the mount resolves its arguments. If one names the same entry through another Vulcan mount, the removal gives `EBUSY`.
 
-**Test:** `TestNodeSelection/MoveOntoItselfThroughTwoMounts` is expected to fail.
+**Still open** for other programs, such as Python's `shutil.move`: their requests equal those of an intended copy and removal.
+The check also misses a source behind a symbolic link in the destination's mount, and one whose mount does not answer within 5 s.
+
+**Cost:** One read of `/proc` per removal. For `mv`, also one of its mount table.
+
+**Test:** `TestNodeSelection/MoveOntoItselfThroughTwoMounts`. `LibraryMoveOntoItselfThroughTwoMounts` is expected to fail.

@@ -17,6 +17,8 @@ func TestNodeSelection(t *testing.T) {
 		testStatOfALockedFileKeepsTheDescriptorPath,
 		testReadersOfACopiedDatabaseSeeItsFirstCommit,
 		testMoveOntoItselfThroughTwoMounts,
+		testLibraryMoveOntoItselfThroughTwoMounts,
+		testMoveBetweenTwoMountsReplacesOtherEntries,
 		testBindMountBelowARemotelyRenamedDirectory,
 	)
 }
@@ -84,8 +86,26 @@ for reader in readers:
 }
 
 func testMoveOntoItselfThroughTwoMounts(t *testing.T, f fixture) {
-	output := runShell(t, f.a, `echo saved > file; ! mv file "$1/file" 2> /dev/null; ls`, f.b)
+	require.Equal(t, "directory\nfile\nlink\nsaved\n", runShell(t, f.a, `
+		echo saved > file; mkdir directory; ln -s file link; ln -s "$1" "$2/alias"
+		for name in file directory/ link; do
+			if mv "$name" "$1" || mv -t . "$1/$name" || mv "$2/alias/$name" "$PWD"; then exit 1; fi
+		done
+		ls; cat file`, f.b, t.TempDir()))
+}
+
+func testLibraryMoveOntoItselfThroughTwoMounts(t *testing.T, f fixture) {
+	output := runShell(t, f.a, `
+		echo saved > file
+		python3 -c 'import shutil, sys; shutil.move("file", sys.argv[1])' "$1/file" || true; ls`, f.b)
 	expectOutcome(t, "move-through-two-mounts", "file\n", "", output)
+}
+
+func testMoveBetweenTwoMountsReplacesOtherEntries(t *testing.T, f fixture) {
+	require.Equal(t, "./target/file\nnew\n", runShell(t, f.a, `
+		mkdir links target; echo new > file; ln file links/file; echo old > target/file
+		mv file "$1/links"; mv "$1/links/file" target
+		find . -type f; cat target/file`, f.b))
 }
 
 func testBindMountBelowARemotelyRenamedDirectory(t *testing.T, f fixture) {

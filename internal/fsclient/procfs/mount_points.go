@@ -43,3 +43,14 @@ func MayBeMountPoint(thread ThreadID, name string) bool {
 	}
 	return mountPoints.names[name]
 }
+
+// ListMountPointsByDevice returns the mount points of fileSystemType in the mount namespace of thread.
+func ListMountPointsByDevice(thread ThreadID, fileSystemType string) map[uint64][]string {
+	paths := make(map[uint64][]string)
+	for _, mount := range readMounts(thread) {
+		if device := unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)); mount.FSType == fileSystemType {
+			paths[device] = append(paths[device], mount.Mountpoint)
+		}
+	}
+	return paths
+}
