@@ -43,11 +43,13 @@ type dispatcher struct {
 	wasRemountedWritable atomic.Bool
 }
 
-// mountFileSystem mounts fs and answers the kernel's INIT.
-func mountFileSystem(fs *stoppableFileSystem) (*dispatcher, error) {
-	mountOptions, mountPoint := buildMountOptions(fs.options), fs.options.Path
+// mountFileSystem mounts fs at mountPoint and answers the kernel's INIT.
+func mountFileSystem(fs *stoppableFileSystem, mountPoint string) (*dispatcher, error) {
+	mountOptions := buildMountOptions(fs.options)
 	if os.Geteuid() == 0 {
-		device, err := mountAsRoot(fs.options, moveMountBeneath)
+		options := fs.options
+		options.Path = mountPoint
+		device, err := mountAsRoot(options, moveMountBeneath)
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,11 +16,13 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/placeholder"
 )
 
 // A stopped or killed process leaves a dead mount, which fails every call with ENOTCONN.
 // Its successor must not uncover the directory beneath even briefly: jobs would miss
-// their files and save new ones to the local disk. Only root can avoid that (mountAsRoot).
+// their files and save new ones to the local disk. See mountAsRoot and package placeholder.
 
 const fileSystemName = "vulcan"
 
@@ -126,6 +129,27 @@ func countVulcanMounts(path string) (count int) {
 		mount, err = findMount(mount.Parent)
 	}
 	return count
+}
+
+// mountWithPlaceholder is mountOnBareDirectory, but replaces a dead mount at a staging path if it can.
+func mountWithPlaceholder(
+	path string, logger *slog.Logger, mount func(mountPoint string) error,
+) (hiddenNames []string, err error) {
+	mountPoint := path
+	if isDeadMount(path) || isWriteProtected(path) {
+		if mountPoint, err = placeholder.Install(path); err != nil {
+			logger.Warn("jobs can save to the local directory during this restart", "path", path, "error", err)
+			mountPoint = path
+		}
+	}
+	hiddenNames, err = mountOnBareDirectory(mountPoint, func() error { return mount(mountPoint) })
+	return hiddenNames, errors.Join(err, placeholder.Remove(path))
+}
+
+// isWriteProtected reports whether path has the mode that a user's failed or killed restart leaves.
+func isWriteProtected(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && os.Getuid() != 0 && info.Mode()&unix.S_IWUSR == 0
 }
 
 // mountOnBareDirectory detaches any dead mounts at path and calls mount. It returns some of

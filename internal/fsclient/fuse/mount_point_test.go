@@ -11,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func addDeadMount(t *testing.T, path string) {
@@ -104,17 +102,6 @@ func createUserDirectory(t *testing.T) string {
 	setRealUserID(userID)
 	t.Cleanup(func() { setRealUserID(0) })
 	return path
-}
-
-func TestRestartOfAUserMountRefusesLocalSaves(t *testing.T) {
-	path := createUserDirectory(t)
-	addDeadMount(t, path)
-	_, err := mountOnBareDirectory(path, func() error {
-		knownbug.ExpectFailure(t, "disks-7", unix.Access(path, unix.W_OK) == nil,
-			"the local directory is writable while fusermount3 runs")
-		return nil
-	})
-	require.NoError(t, err)
 }
 
 func TestBareDirectoryOfAUserIsWritableOnlyWhileMounting(t *testing.T) {

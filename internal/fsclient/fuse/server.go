@@ -14,6 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/base/pathname"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/placeholder"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/mountcall"
 )
 
@@ -99,6 +100,9 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	if err := CheckSupport(); err != nil {
 		return nil, err
 	}
+	if err := placeholder.Remove(path); err != nil {
+		return nil, err
+	}
 	hasDeadMount := isDeadMount(path)
 	if !hasDeadMount {
 		if err := checkMountPoint(path); err != nil {
@@ -119,6 +123,7 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	if err := server.attachMount(); err != nil {
 		return nil, fmt.Errorf("mount at %q: %w", path, err)
 	}
+	server.startServing()
 	// Jobs may have opened files by now, so nothing below fails the start.
 	server.coversDeadMount = hasDeadMount && countVulcanMounts(path) > 1
 	if options.ReadAheadBytes != 0 {
@@ -129,12 +134,16 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	return server, nil
 }
 
-// attachMount mounts the file system, and keeps the mount point covered meanwhile if this process can.
+// attachMount mounts the file system, and keeps jobs out of the local directory meanwhile if this process can.
 func (s *Server) attachMount() error {
-	if os.Geteuid() == 0 && isDeadMount(s.path) {
-		return s.mountAndServe()
+	mount := func(mountPoint string) (err error) {
+		s.dispatcher, err = mountFileSystem(s.fs, mountPoint)
+		return err
 	}
-	hiddenNames, err := mountOnBareDirectory(s.path, s.mountAndServe)
+	if os.Geteuid() == 0 && isDeadMount(s.path) {
+		return mount(s.path)
+	}
+	hiddenNames, err := mountWithPlaceholder(s.path, s.fs.options.Logger, mount)
 	if len(hiddenNames) > 0 {
 		s.fs.options.Logger.Error("the mount hides files on the local disk, which are not in Vulcan; "+
 			"unmount it to move them", "path", s.path, "names", fmt.Sprintf("%q", hiddenNames))
@@ -142,21 +151,15 @@ func (s *Server) attachMount() error {
 	return err
 }
 
-// mountAndServe mounts the file system, and returns once it serves requests.
-func (s *Server) mountAndServe() error {
-	dispatcher, err := mountFileSystem(s.fs)
-	if err != nil {
-		return err
-	}
-	s.dispatcher = dispatcher
+// startServing serves the requests of the mount at s.path in the background.
+func (s *Server) startServing() {
 	go s.fs.runMaintenance(s.stopped)
 	go func() {
 		defer close(s.stopped)
-		dispatcher.serveRequests()
+		s.dispatcher.serveRequests()
 	}()
 	_, _ = s.fs.getDevice() // The path may later lead to a successor. Lock calls report an error.
 	s.startWatchdog()
-	return nil
 }
 
 // setReadAhead uses sysfs, because the FUSE protocol can only lower the value.
