@@ -1,4 +1,4 @@
-# Open: an open that writes before it maps the file loses its stores (write-before-mapping)
+# Partly fixed: an open that writes before it maps the file loses its stores (write-before-mapping)
 
 - **Found by** the model that fixed pread-after-own-store, as the same mistake for an open with unsaved changes.
 - **Symptom:** eight workers each wrote a header, mapped the file and stored one row. Every `close` succeeded, and the file had no row.
@@ -12,6 +12,17 @@
   byte's earlier value was still lost (stores-7).
 - **Second attempt, not shipped:** only changes without a conflict or a truncation moved, after a reservation, and only if `/proc` showed
   a writable mapping. The first two passed. But a writable mapping proves no store, so a rewriter that only loads would still mix with a later one.
-- **Not tried alone:** the join at the save, which covers workers that write the same header.
-- **Tests:** `TestOwnMapping`, whose case `WriteBeforeAMappingWithoutRequests` is expected to fail, and
+- **Fix** (`openfile/missed_stores.go`): only the save changes. A private copy records the pages that were written back on its view. If
+  all its overlap with the missed saves has identical bytes, it merges. Otherwise it fails with `EIO` if it would undo those pages and its
+  handle has had a writable shared mapping. With one header, 60 of 60 runs lost rows before, and 0 of 60 after.
+- **Why an error:** the byte is 0, the open writes 1, and its page still shows 0. A store of 0 and a store elsewhere in that page
+  cause the same value in the writeback, but need different results.
+- **Failed variant:** the merge only with evidence of a mapping. Workers that call `munmap` and then `fsync` lost rows in 81 of 120 runs.
+- **Refusing the `mmap` is impossible:** `fuse_file_mmap` sends no request, and tests only flags from the open.
+- **Cost:** an open whose writable mapping only loads gets that `EIO` too, where its save used to win. A save that needs the comparison
+  reads the overlap, so it waits in a storage outage.
+- **Remains:** the mapping misses the open's unsaved writes. And the save still replaces the stores if the mapping has left no evidence:
+  another open maps the file after it and reads its pages first, and it ends before the save. Those requests are an independent writer's.
+- **Tests:** in `TestOwnMapping`, `WorkersWithOneHeaderKeepTheirStores`, `SaveThatWouldUndoOwnStoreFails`,
+  `WriteBeforeAMappingWithoutRequests`, and the expected failure `MappingShowsOwnEarlierWrite`. For the undone attempt, also
   `TestRefusedWritesBesideMappings/FaultAfterLargeWriteFailsNoSave`.

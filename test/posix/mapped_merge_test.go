@@ -18,7 +18,7 @@ func TestMappedMerges(t *testing.T) {
 	runCases(t, startCluster(t),
 		testStoresUnderRecordLocksMerge,
 		testStoreMergesWithAWriteToItsPage,
-		testPreadReturnsStoreOfItsOwnMapping,
+		testPreadThatWouldMissOwnStoreFails,
 		testStoreOfUnchangedValuesMixesNoVersions,
 		testMappedCountersInOnePageLoseNoIncrement,
 		testFlockMovesAMapping,
@@ -135,7 +135,7 @@ func testFlockMixesNoVersionIntoDirtyPages(t *testing.T, f fixture) {
 	require.Equal(t, "A00A", loadFile(t, b))
 }
 
-func testPreadReturnsStoreOfItsOwnMapping(t *testing.T, f fixture) {
+func testPreadThatWouldMissOwnStoreFails(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, "...")
 	older, newer := openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)
@@ -149,7 +149,8 @@ func testPreadReturnsStoreOfItsOwnMapping(t *testing.T, f fixture) {
 	require.Equal(t, "ABC", loadFile(t, b))
 	actual := make([]byte, 1)
 	_, err := older.ReadAt(actual, 1)
+	require.ErrorIs(t, err, unix.ESTALE)
+	_, err = older.ReadAt(actual, 0)
 	require.NoError(t, err)
-	require.Contains(t, []string{"B", "."}, string(actual))
-	knownbug.ExpectFailure(t, "pread-after-own-store", string(actual) == ".", "pread missed its own open's saved store")
+	require.Equal(t, "A", string(actual))
 }

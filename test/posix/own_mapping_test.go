@@ -16,7 +16,8 @@ func TestOwnMapping(t *testing.T) {
 	runCases(t, startCluster(t),
 		testSeekFindsStoresInAHole, testLoadPublishesNoWrite,
 		testWriteBeforeAMappingWithoutRequests, testRewriterWithAMappingKeepsItsVersion,
-		testFaultRepeatsNoTruncation)
+		testFaultRepeatsNoTruncation, testWorkersWithOneHeaderKeepTheirStores, testSaveThatWouldUndoOwnStoreFails,
+		testWriterWithoutWritableMappingReplacesStores, testMappingShowsOwnEarlierWrite)
 }
 
 func testSeekFindsStoresInAHole(t *testing.T, f fixture) {
@@ -44,10 +45,76 @@ func testWriteBeforeAMappingWithoutRequests(t *testing.T, f fixture) {
 	mapping := mapFile(t, writer, 2, unix.PROT_READ|unix.PROT_WRITE)
 	require.Equal(t, "..", string(mapFile(t, openFile(t, a, os.O_RDWR), 2, unix.PROT_READ)))
 	mapping[1] = 'S'
-	require.NoError(t, writer.Close())
-	actual := loadFile(t, b)
-	require.Contains(t, []string{"WS", "W."}, actual)
-	knownbug.ExpectFailure(t, "write-before-mapping", actual == "W.", "the save of an open undid its own store")
+	require.ErrorIs(t, writer.Close(), unix.EIO)
+	require.Equal(t, ".S", loadFile(t, b))
+}
+
+func testMappingShowsOwnEarlierWrite(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	saveFile(t, a, "..")
+	writer := openFile(t, a, os.O_RDWR)
+	writeStringAt(t, writer, "W", 0)
+	require.Equal(t, "..", string(mapFile(t, openFile(t, a, os.O_RDWR), 2, unix.PROT_READ)))
+	actual := string(mapFile(t, writer, 2, unix.PROT_READ|unix.PROT_WRITE))
+	require.Contains(t, []string{"W.", ".."}, actual)
+	knownbug.ExpectFailure(t, "write-before-mapping", actual == "..", "a mapping missed the write of its own open")
+}
+
+func testWorkersWithOneHeaderKeepTheirStores(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "....")
+	workers := []*os.File{openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)}
+	for _, worker := range workers {
+		writeString(t, worker, "H")
+	}
+	for index, worker := range workers {
+		mapFile(t, worker, 4, unix.PROT_READ|unix.PROT_WRITE)[1+index] = '1' + byte(index)
+	}
+	for _, worker := range workers {
+		require.NoError(t, worker.Close())
+		require.Equal(t, "H123", loadFile(t, b))
+	}
+}
+
+func testSaveThatWouldUndoOwnStoreFails(t *testing.T, f fixture) {
+	for name, flags := range map[string]int{"fault": 0, "populate": unix.MAP_POPULATE} {
+		a, b := f.getPaths(name)
+		saveFile(t, a, "0")
+		writer := openFile(t, a, os.O_RDWR)
+		writeString(t, writer, "1")
+		require.Equal(t, "0", string(mapFile(t, openFile(t, a, os.O_RDWR), 1, unix.PROT_READ)))
+		mapping, err := unix.Mmap(int(writer.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|flags)
+		require.NoError(t, err)
+		mapping[0] = '0'
+		require.NoError(t, unix.Munmap(mapping))
+		require.ErrorIs(t, writer.Sync(), unix.EIO, name)
+		require.ErrorIs(t, writer.Close(), unix.EIO, name)
+		require.Equal(t, "0", loadFile(t, b), name)
+	}
+}
+
+func testWriterWithoutWritableMappingReplacesStores(t *testing.T, f fixture) {
+	for name, statement := range map[string]string{
+		"unmapped":  "",
+		"sendfile":  `os.sendfile(os.open("/dev/null", os.O_WRONLY), writer, 0, 2)`,
+		"read-only": "mmap.mmap(writer, 0, access=mmap.ACCESS_READ)[0]",
+		"private":   "mmap.mmap(writer, 0, access=mmap.ACCESS_COPY)[0]",
+	} {
+		a, b := f.getPaths(name)
+		saveFile(t, a, "..")
+		writer := startSteppedProgram(t, f.a, `
+writer = os.open(sys.argv[1], os.O_RDWR)
+os.write(writer, b"W")
+send_line("written")
+wait_for_resume()
+`+statement+`
+os.close(writer)`, name)
+		writer.requireLine("written")
+		mapFile(t, openFile(t, a, os.O_RDWR), 2, unix.PROT_READ|unix.PROT_WRITE)[0] = 'S'
+		writer.resumeProgram()
+		writer.waitForExit()
+		require.Equal(t, "W.", loadFile(t, b), name)
+	}
 }
 
 func testRewriterWithAMappingKeepsItsVersion(t *testing.T, f fixture) {

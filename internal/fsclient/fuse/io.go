@@ -35,7 +35,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 			fs.prefetchSiblings(ctx, n, h.GetSize())
 		}
 		isReadCall := func() bool { return systemcall.Wait(int(input.Pid)).ReadsInode(uint64(n.inode.number)) }
-		if err = h.PreparePageRead(isReadCall); err != nil {
+		if err = h.PreparePageRead(threadID(input.Pid), isReadCall); err != nil {
 			return nil, fs.toStatus(err)
 		}
 		if reply.borrowed, err = h.ReadPages(ctx, buffer[:input.Size], offset); err == nil {

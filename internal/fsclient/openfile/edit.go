@@ -247,6 +247,7 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 	w.recordAppendPartLocked(c, w.status.Size-previous.Size)
 	view.cache.hasCopyPages = view.cache.hasCopyPages || c.blocksPages && view.mapping.copy == w
 	w.markPagesStaleLocked(min(c.offset, previous.Size), view)
+	w.dropOverwrittenStoresLocked(previous.Size)
 	w.recordEditedRangesLocked(view)
 	if w.status.Size > previous.Size {
 		w.markSharedGrowthLocked(view)

@@ -20,26 +20,28 @@ type mappingEvidence uint8
 const (
 	noKnownMapping mappingEvidence = iota
 	possibleMapping
+	// writableMapping is set only for a handle with a private copy, by a fault in a shared mapping that allows stores.
+	writableMapping
 )
 
 // recordPossibleMapping must follow each of those facts.
 func (h *Handle) recordPossibleMapping() {
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
-	if h.mappingEvidence == possibleMapping {
+	if h.mappingEvidence != noKnownMapping {
 		return
 	}
 	// The stores of a handle that has mapped cached pages before h did are written back through h.
 	for _, other := range h.view.handles {
 		if !other.usesDirectIO && other.canMapForWriting() {
-			other.mappingEvidence = possibleMapping
+			other.mappingEvidence = max(other.mappingEvidence, possibleMapping)
 		}
 	}
 	h.mappingEvidence = possibleMapping
 }
 
-// PreparePageRead must precede each ReadPages that a program has caused. isReadCall inspects that program.
-func (h *Handle) PreparePageRead(isReadCall func() bool) error {
+// PreparePageRead must precede each ReadPages that thread has caused. isReadCall inspects that thread.
+func (h *Handle) PreparePageRead(thread procfs.ThreadID, isReadCall func() bool) error {
 	if h.isReader || !h.usesDirectIO {
 		return nil
 	}
@@ -47,6 +49,7 @@ func (h *Handle) PreparePageRead(isReadCall func() bool) error {
 		return syscall.EINVAL
 	}
 	h.recordPossibleMapping()
+	h.inspectPrivateFault(thread, isReadCall)
 	return nil
 }
 
@@ -69,4 +72,51 @@ func (h *Handle) attributeStoresAfterFailure(ctx context.Context, thread procfs.
 	h.recordPossibleMapping()
 	// It fails only if the caller was killed.
 	_ = h.useCopy(ctx, false, func(w *workingCopy) error { w.updateSharing(h); return nil })
+}
+
+// inspectMappings reports whether the process of thread has a shared mapping that none of its other handles accounts
+// for, and if so, whether one of its mappings allows stores. The caller holds no lock.
+func (h *Handle) inspectMappings(thread procfs.ThreadID) (isMapped, allowsStores bool) {
+	mappingCount, allowsStores := procfs.CountSharedMappings(thread, uint64(h.file.number))
+	process := procfs.FindProcess(thread)
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	for _, other := range h.file.handles {
+		if other != h && other.mappingEvidence != noKnownMapping && !other.isClosing.Load() &&
+			other.getMappingProcessLocked() == process {
+			mappingCount--
+		}
+	}
+	return mappingCount > 0, mappingCount > 0 && allowsStores
+}
+
+// inspectPrivateFault sets writableMapping if h has a private copy, and thread reads pages for such a mapping.
+func (h *Handle) inspectPrivateFault(thread procfs.ThreadID, isReadCall func() bool) {
+	f := h.file
+	needsInspection := evaluate(f, func() bool {
+		h.joinMappingLocked()
+		return h.hasPrivateCopyLocked() && h.mappingEvidence != writableMapping
+	})
+	if !needsInspection || isReadCall() {
+		return
+	}
+	if _, allowsStores := h.inspectMappings(thread); allowsStores {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		h.mappingEvidence = writableMapping
+	}
+}
+
+// mayHaveStored reports whether h, which has a private copy, is likely to have had a writable shared mapping. The
+// caller holds no lock.
+func (h *Handle) mayHaveStored() bool {
+	h.file.mu.Lock()
+	evidence, process, processes := h.mappingEvidence, h.getMappingProcessLocked(), h.view.mapping.processes[h]
+	hasOnlyWritebacks := evidence == possibleMapping && (processes == nil || processes.readerThread == 0)
+	h.file.mu.Unlock()
+	if evidence == writableMapping {
+		return true
+	}
+	isMapped, allowsStores := h.inspectMappings(process)
+	return allowsStores || hasOnlyWritebacks && !isMapped
 }

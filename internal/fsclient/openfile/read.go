@@ -75,6 +75,9 @@ func (h *Handle) Read(
 	if err := h.prepareSharedRead(ctx, offset+int64(len(buffer))); err != nil {
 		return filedata.BorrowedBytes{}, err
 	}
+	if err := h.checkReadOfMissedStores(ctx, offset, offset+int64(len(buffer))); err != nil {
+		return filedata.BorrowedBytes{}, err
+	}
 	h.recordUnregisteredRead()
 	defer h.view.synchronizeGrowth(ctx)
 	return h.borrowAt(ctx, buffer, offset, false)

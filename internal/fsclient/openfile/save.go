@@ -85,6 +85,7 @@ func (h *Handle) needsSave() bool {
 func (h *Handle) save(ctx context.Context) error {
 	ctx = context.WithValue(ctx, savedHandleKey{}, h)
 	h.writebackCount.Store(0)
+	h.attributeMissedStores()
 	copies := evaluate(h.file, func() []*workingCopy {
 		copies := slices.DeleteFunc(h.listCopiesLocked(), h.isForeignCopyLocked)
 		for _, w := range copies {
@@ -204,6 +205,9 @@ func (w *workingCopy) commitChanges(ctx context.Context, options filedata.SaveOp
 			if err := evaluate(f, w.checkUnsharedSaveLocked); err != nil {
 				return err
 			}
+			if err := w.checkMissedStores(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	isMerged := status.HasPositionalChange && options.LockedRanges == nil && !options.IsConditional &&
@@ -271,6 +275,7 @@ func (w *workingCopy) recordSaveLocked(saved *filedata.SaveResult, unsavedBytes 
 	w.advanceGroupsLocked()
 	w.releaseMappingLocksLocked()
 	w.recordUnsharedSaveLocked()
+	w.dropSavedStoresLocked()
 	if saved.DiscardedID != 0 {
 		f.table.discardedSaveCount.Inc()
 		f.table.logger.Warn("a partial update has discarded the save of a concurrent writer; 'vulcan history' lists it",

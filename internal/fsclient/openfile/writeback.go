@@ -73,7 +73,10 @@ func (w *workingCopy) recordEditedRangesLocked(editedView *View) {
 
 // writePages applies the stores in the pages data of v. The caller holds w.mu.
 func (w *workingCopy) writePages(ctx context.Context, v *View, data []byte, offset int64) error {
-	locked := evaluate(w.file, w.listExclusiveRangesLocked)
+	w.file.mu.Lock()
+	w.recordMissedStoresLocked(v, offset, offset+int64(len(data)))
+	locked := w.listExclusiveRangesLocked()
+	w.file.mu.Unlock()
 	isOutdated, err := v.findOutdatedBytes(ctx, data, offset)
 	if err != nil {
 		return err

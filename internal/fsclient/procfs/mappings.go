@@ -62,20 +62,24 @@ func MayBeMapped(device, inode uint64, openers []ThreadID) bool {
 	})
 }
 
-// HasWritableMapping is HasSharedMapping for a mapping that allows stores. It reports false after a timeout, because
-// thread may hold the lock of its address space until the caller replies.
+// HasWritableMapping is the second result of CountSharedMappings.
 func HasWritableMapping(thread ThreadID, inode uint64) bool {
+	_, allowsStores := CountSharedMappings(thread, inode)
+	return allowsStores
+}
+
+// CountSharedMappings counts the mappings that HasSharedMapping finds, and reports whether one allows stores. It finds
+// none after a timeout, because thread may hold the lock of its address space until the caller replies.
+func CountSharedMappings(thread ThreadID, inode uint64) (count int, allowsStores bool) {
 	const mappingScanTimeout = 2 * time.Second
-	hasMapping := make(chan bool, 1)
-	go func() {
-		allowsStores := func(m fileMapping) bool { return m.isShared && m.isWritable }
-		hasMapping <- slices.ContainsFunc(listMappings(thread, inode), allowsStores)
-	}()
+	result := make(chan []fileMapping, 1)
+	go func() { result <- listMappings(thread, inode) }()
 	select {
-	case result := <-hasMapping:
-		return result
+	case mappings := <-result:
+		mappings = slices.DeleteFunc(mappings, func(m fileMapping) bool { return !m.isShared })
+		return len(mappings), slices.ContainsFunc(mappings, func(m fileMapping) bool { return m.isWritable })
 	case <-time.After(mappingScanTimeout):
-		return false
+		return 0, false
 	}
 }
 
