@@ -69,7 +69,7 @@ func (c *Client) cancelMutation(abandoned *AbandonedMutationError) {
 // waitForCancellations returns when no failed mutation can change inode's shard
 // or, if it is a directory, its entries.
 func (c *Client) waitForCancellations(ctx context.Context, inode ids.Inode) error {
-	err := c.cancellations.waitForCalls(ctx, c.router.Timeout(), func(other *cancellation) bool {
+	err := c.cancellations.waitForCalls(ctx, c.getBackgroundCallTimeout(), func(other *cancellation) bool {
 		return other.shard == c.getShard(inode) || other.sourceDirectory == inode
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -20,6 +21,14 @@ func (c *Client) keepsWaiting(ctx context.Context, request *namespacepb.MutateRe
 // outlastsTimeout reports whether the calls of a save continue after a timeout.
 func (c *Client) outlastsTimeout(ctx context.Context) bool {
 	return ctx.Err() == nil && c.ctx.Err() == nil && c.waitsForOutage != nil && c.waitsForOutage()
+}
+
+// getBackgroundCallTimeout returns how long a call waits for a retryList. No retry succeeds on a closed pool.
+func (c *Client) getBackgroundCallTimeout() time.Duration {
+	if c.router.GetPool().IsClosed() {
+		return 0
+	}
+	return c.router.Timeout()
 }
 
 // sendMutation sends a request that has its identity, which all attempts share.

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +25,17 @@ func TestCommitIsRepeatedAfterAnExpiryOnlyIfTheFileHasNoNewVersion(t *testing.T)
 	}
 	require.NoError(t, appendAcrossExpiry(5))
 	fserrtest.RequireKind(t, appendAcrossExpiry(6), fserr.Unavailable)
+}
+
+func TestCallsDoNotWaitForACancellationOnceThePoolIsClosed(t *testing.T) {
+	client, _ := newScriptedClient(t)
+	client.router.GetPool().Close()
+	ctx, cancel := context.WithTimeout(t.Context(), client.router.Timeout()/2)
+	defer cancel()
+	client.cancelMutation(&AbandonedMutationError{Request: &namespacepb.MutateRequest{
+		Operation: &namespacepb.MutateRequest_Commit{Commit: &namespacepb.Commit{Inode: 2}},
+	}})
+	_, err := client.SetAttributes(ctx, nil, 2, &namespacepb.AttributeChanges{MtimeNow: true})
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
+	require.NoError(t, ctx.Err())
 }

@@ -33,7 +33,7 @@ func (c *Client) queueUnlock(unlock queuedUnlock) {
 
 // waitForQueuedUnlocks keeps an earlier unlock from ending the owner's next lock.
 func (c *Client) waitForQueuedUnlocks(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock) error {
-	err := c.queuedUnlocks.waitForCalls(ctx, c.router.Timeout(), func(unlock *queuedUnlock) bool {
+	err := c.queuedUnlocks.waitForCalls(ctx, c.getBackgroundCallTimeout(), func(unlock *queuedUnlock) bool {
 		return unlock.inode == inode && unlock.lock.Class == lock.Class && unlock.lock.Owner == lock.Owner
 	})
 	if err != nil {
