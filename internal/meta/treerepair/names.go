@@ -26,6 +26,7 @@ func (t *tree) repairNames() {
 			t.removeName(surplus)
 			removed = append(removed, surplus)
 		}
+		t.repeatLostRemoval(current)
 	}
 	for _, stored := range t.storedNames {
 		if t.isStrayPartition(t.getInode(stored.owner)) && slices.Contains(stored.target.names, stored) {
@@ -73,25 +74,52 @@ func (t *tree) findSurplusName(target *inode) *name {
 	return nil
 }
 
-// isPartialChange reports whether a file got the name newer by a change that has survived only in part.
-// If not, it may be the removal of one of olderNames that was lost, and the file keeps all its names.
-func (t *tree) isPartialChange(newer *name, olderNames []*name) bool {
-	if !newer.target.hasRemovedHardLink {
-		return true
+// repeatLostRemoval removes the older of two names of a file with one link, if the newer is on the file's own shard.
+// That shard has every change up to the newer name, so only the end of the older one can be lost.
+func (t *tree) repeatLostRemoval(target *inode) {
+	if target.attributes.GetLinkCount() == 1 && len(target.names) == 2 &&
+		t.shareShard(target.names[1].owner, target.number) {
+		t.removeName(target.names[0])
 	}
-	origin := newer
-	for _, former := range slices.Backward(newer.target.formerNames) {
+}
+
+// isPartialChange reports whether a file got the name newer by a change that has survived only in part.
+// If not, it may be the removal of another name that was lost, and the file keeps all its names.
+func (t *tree) isPartialChange(newer *name, olderNames []*name) bool {
+	target, origin := newer.target, newer
+	for _, former := range slices.Backward(target.formerNames) {
 		if former.cause == causeRenamed && former.endNs == origin.startNs {
 			origin = former
 		}
 	}
-	isSource := func(older *name) bool {
-		return older.key.directory == cmp.Or(origin.sourceDirectory, origin.key.directory) &&
-			!t.shareShard(older.owner, origin.owner)
-	}
 	// On the file's own shard, one log entry removes a name and lowers the link count.
-	isRemote := func(older *name) bool { return !t.shareShard(older.owner, older.target.number) }
-	return slices.ContainsFunc(olderNames, isSource) || !slices.ContainsFunc(olderNames, isRemote)
+	mayBeRemoved := func(other *name) bool { return other != newer && !t.shareShard(other.owner, target.number) }
+	if !slices.ContainsFunc(target.names, mayBeRemoved) {
+		return true
+	}
+	if !target.hasRemovedHardLink && !t.mayBeEarlyLink(origin) {
+		return true
+	}
+	return slices.ContainsFunc(olderNames, func(older *name) bool {
+		if older.key.directory != cmp.Or(origin.sourceDirectory, origin.key.directory) ||
+			t.shareShard(older.owner, origin.owner) || older.startNs > origin.startNs {
+			return false
+		}
+		// older is the source of a rename, unless it is that of a link. A link or a removal advances the ctime.
+		changeNs := target.attributes.CtimeNs
+		return !target.hasRemovedHardLink || changeNs < origin.startNs ||
+			changeNs == origin.startNs && mayBeRemoved(older)
+	})
+}
+
+// mayBeEarlyLink reports whether origin may be a hard link from before Format4, which first recorded the source
+// directory of a link and the removal of one. A rename within a directory looks the same once its source has left
+// history, which is not before the file's first name has.
+func (t *tree) mayBeEarlyLink(origin *name) bool {
+	target := origin.target
+	isLocal := func(former *name) bool { return t.shareShard(former.owner, target.number) }
+	return origin.sourceDirectory == 0 && (target.attributes.LinkCount > 1 ||
+		target.attributes.CtimeNs > origin.startNs && slices.ContainsFunc(target.formerNames, isLocal))
 }
 
 func (t *tree) shareShard(a, b uint64) bool {

@@ -2,6 +2,8 @@ package treerepair_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +13,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // scenario has the root on Shards[0], and the directories a, b and c on the next three shards.
@@ -52,7 +53,10 @@ func (s *scenario) renameEntry(source uint64, sourceName string, destination uin
 func (s *scenario) linkFile(source uint64, sourceName string, destination uint64, destinationName string) {
 	entry, err := s.client.Lookup(source, sourceName)
 	require.NoError(s.T, err)
-	s.client.Mutate(&namespacepb.Link{Directory: destination, Name: []byte(destinationName), Entry: entry})
+	s.client.Mutate(&namespacepb.Link{
+		Directory: destination, Name: []byte(destinationName), Entry: entry,
+		SourceDirectory: source,
+	})
 }
 
 func (s *scenario) removeEntry(directory uint64, name string, isDirectory bool) {
@@ -176,7 +180,50 @@ func TestLostUnlinkOfFormat2KeepsTheOtherLink(t *testing.T) {
 	s.rollBackShard(s.Shards[1], snapshot)
 	s.RaiseFormat()
 	s.repairTree()
-	paths := s.listPaths()
-	require.Contains(t, []uint64{paths["/a/linked"], paths["/b/linked"]}, file)
-	knownbug.ExpectFailure(t, "recovery-1", paths["/b/linked"] != file, "the file keeps only its removed name")
+	require.Equal(t, file, s.listPaths()["/b/linked"])
+}
+
+func TestLostUnlinkKeepsAllOtherLinks(t *testing.T) {
+	for format := version.Format2; format <= version.NewestFormat; format++ {
+		for seed := range *seedCount {
+			t.Run(fmt.Sprintf("format=%d/seed=%d", format, seed), func(t *testing.T) {
+				s, random := newScenarioWithFormat(t, format), rand.New(rand.NewPCG(seed, 0))
+				type link struct {
+					shardIndex int
+					name       string
+				}
+				directories, links := []uint64{namespacetest.Root, s.a, s.b, s.c}, []link{{3, "file"}}
+				s.client.CreateFile(s.c, "file")
+				takeLink := func() link {
+					index := random.IntN(len(links))
+					taken := links[index]
+					links = slices.Delete(links, index, index+1)
+					return taken
+				}
+				for step := 0; step < int(seed%6) || len(links) < 2; step++ {
+					source, added := takeLink(), link{random.IntN(len(directories)), fmt.Sprint(step)}
+					from, to := directories[source.shardIndex], directories[added.shardIndex]
+					switch choice := random.IntN(4); {
+					case choice == 0 && len(links) > 0:
+						s.removeEntry(from, source.name, false)
+					case choice == 1:
+						s.renameEntry(from, source.name, to, added.name)
+						links = append(links, added)
+					default:
+						s.linkFile(from, source.name, to, added.name)
+						links = append(links, source, added)
+					}
+				}
+				s.Recover()
+				removed, snapshot := takeLink(), s.takeSnapshot()
+				s.removeEntry(directories[removed.shardIndex], removed.name, false)
+				s.Recover()
+				expectedPaths := s.listPaths()
+				s.rollBackShard(s.Shards[removed.shardIndex], snapshot)
+				s.RaiseFormat()
+				s.repairTree()
+				require.Subset(t, s.listPaths(), expectedPaths)
+			})
+		}
+	}
 }
