@@ -67,6 +67,7 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	defer n.hasMapOfLeader.Store(true)
 	return n.client.ApplyMap(response.Map)
 }
 

@@ -29,6 +29,9 @@ type membership struct {
 	MountPoint string `json:"mount_point"`
 	// MetaAddresses are those of all metadata nodes.
 	MetaAddresses []string `json:"meta_addresses"`
+	// UnmappedAddresses were in MetaAddresses before a map from another node, which may be outdated,
+	// replaced those. They stay until the control leader has answered a heartbeat.
+	UnmappedAddresses []string `json:"unmapped_addresses,omitempty"`
 	// RaftClusterID is that of the data directory to which the remaining fields apply, or 0.
 	RaftClusterID uint64 `json:"raft_cluster_id,string,omitempty"`
 	// BootstrapID and RestoredNs are those of the cluster map.
@@ -108,6 +111,10 @@ func (n *Node) buildMembership() membership {
 	current := membership{
 		ClusterID: record.ClusterId, BootstrapID: record.GetBootstrapID(), RestoredNs: record.RestoredNs,
 		MetaAddresses: n.options.Endpoint.AllMetaAddresses.Load(),
+	}
+	if previous := n.previousMembership; previous.BootstrapID == current.BootstrapID && !n.hasMapOfLeader.Load() {
+		current.UnmappedAddresses = slices.DeleteFunc(slices.Concat(previous.MetaAddresses, previous.UnmappedAddresses),
+			func(address string) bool { return slices.Contains(current.MetaAddresses, address) })
 	}
 	for _, node := range record.StorageNodes {
 		if node.State != controlpb.NodeState_NODE_STATE_REMOVED {

@@ -35,8 +35,10 @@ func (n *Node) publishNodeAddresses(ctx context.Context) {
 func (n *Node) serveReplicaWait(
 	context.Context, *multiraftpb.DescribeWaitRequest,
 ) (*multiraftpb.DescribeWaitResponse, error) {
+	known := n.buildMembership()
 	return &multiraftpb.DescribeWaitResponse{
 		Description: n.describeReplicaWait(), RunningAddresses: n.host.GetWaitStatus().RunningAddresses,
+		MemberAddresses: slices.Concat(known.MetaAddresses, known.UnmappedAddresses),
 	}, nil
 }
 

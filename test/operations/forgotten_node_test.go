@@ -33,3 +33,29 @@ func TestNewNodeDoesNotGetTheIDOfAForgottenNode(t *testing.T) {
 	})
 	f.requireHealthy()
 }
+
+func TestDeclarationWaitsForTheStoppedSuccessorOfAReplacedNode(t *testing.T) {
+	f := startFixture(t, 3)
+	nodes := f.ListNodes(localcluster.RoleMeta)
+	require.NoError(t, f.KillNodes(nodes[:1]))
+	f.growCluster(4, 3)
+	successor := f.getNode("meta3")
+	f.RequireCommand("node", "drain", nodes[0].Name, "--wait")
+	writeFiles(t, f.Connect(t), "/after", 5)
+	f.waitUntilFileContains(f.getStatePath(nodes[1], ".membership.json"), successor[0].Address)
+	require.NoError(t, f.KillNodes(successor))
+	// In the first round, the empty nodes get the outdated map of meta0.
+	for range 2 {
+		require.NoError(t, f.KillNodes(nodes))
+		f.destroyNodes(nodes[1:])
+		f.startNodes(nodes)
+		f.waitUntilStatusContains("meta0 holds a group that has lost its majority")
+		result := f.RunCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address)
+		require.NotZero(t, result.ExitCode, result.Stdout)
+		require.Contains(t, result.Stderr, successor[0].Address)
+	}
+	f.startNodes(successor)
+	f.waitUntilStatusContains("meta3 holds a group that has lost its majority")
+	f.declareLostUntilRecovery(nodes[1:])
+	f.requireFiles("/after", 5)
+}

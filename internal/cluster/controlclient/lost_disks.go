@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,7 +20,7 @@ const nodeCallTimeout = 2 * time.Second
 const ReplicaWaitAction = "start the awaited nodes with their disks or, if those are lost permanently, " +
 	"run 'vulcan node declare-lost' with their addresses"
 
-// callMetadataNodes calls all addresses, and returns the responses. It fails only if there is none.
+// callMetadataNodes calls all addresses, and returns their responses or nil. It fails only if all do.
 func callMetadataNodes[Request, Response any](
 	ctx context.Context, c *Client, addresses []string, method *rpc.Method[Request, Response], request *Request,
 ) ([]*Response, error) {
@@ -33,22 +34,26 @@ func callMetadataNodes[Request, Response any](
 	if calls.Wait(); !slices.Contains(failures, nil) {
 		return nil, errors.Join(failures...)
 	}
-	return slices.DeleteFunc(responses, func(response *Response) bool { return response == nil }), nil
+	return responses, nil
 }
 
-// describeWaits asks the known metadata nodes, and the running ones that those name, because the only available
-// map may be outdated. It returns the responses, and all addresses that it has asked.
+// describeWaits asks the known metadata nodes, and the ones that those name, because the only available
+// map may be outdated. It returns the responses and their addresses.
 func (c *Client) describeWaits(ctx context.Context) (all []*multiraftpb.DescribeWaitResponse, addresses []string) {
+	var asked []string
 	pending := slices.Concat(c.seedAddresses, c.endpoint.AllMetaAddresses.Load())
 	for len(pending) > 0 {
 		pending = slices.Compact(slices.Sorted(slices.Values(pending)))
 		// Nodes may be down, and the callers report that.
 		responses, _ := callMetadataNodes(ctx, c, pending, multiraftpb.DescribeWait, &multiraftpb.DescribeWaitRequest{})
-		all, addresses = append(all, responses...), append(addresses, pending...)
-		for _, response := range responses {
-			pending = append(pending, response.RunningAddresses...)
+		asked = append(asked, pending...)
+		for index, response := range responses {
+			if response != nil {
+				all, addresses = append(all, response), append(addresses, pending[index])
+				pending = slices.Concat(pending, response.RunningAddresses, response.MemberAddresses)
+			}
 		}
-		pending = slices.DeleteFunc(pending, func(address string) bool { return slices.Contains(addresses, address) })
+		pending = slices.DeleteFunc(pending, func(address string) bool { return slices.Contains(asked, address) })
 	}
 	return all, addresses
 }
@@ -80,15 +85,35 @@ func (c *Client) DeclareLost(ctx context.Context, nodes []string) (groups []uint
 			request.Addresses = append(request.Addresses, node.Address)
 		}
 	}
-	_, addresses := c.describeWaits(ctx)
+	waits, addresses := c.describeWaits(ctx)
+	noWaitErr := fserr.New(fserr.Invalid,
+		"no running metadata node waits for the disks of %q; 'vulcan status' names the awaited nodes", nodes)
+	// An absent node may have replaced a survivor, which cannot know that.
+	if absent := listAbsentNodes(waits, slices.Concat(addresses, request.Addresses)); len(absent) > 0 {
+		if !slices.ContainsFunc(waits, func(w *multiraftpb.DescribeWaitResponse) bool { return w.Description != "" }) {
+			return nil, noWaitErr
+		}
+		return nil, fserr.New(fserr.Conflict, "the metadata nodes at %s do not answer, and may hold newer commits; "+
+			"start them or, if their disks are lost or retired, add those addresses to this command",
+			strings.Join(absent, " and "))
+	}
 	responses, err := callMetadataNodes(ctx, c, addresses, multiraftpb.DeclareLost, request)
 	for _, response := range responses {
-		groups = append(groups, response.Groups...)
+		groups = append(groups, response.GetGroups()...)
 	}
 	if err == nil && len(groups) == 0 {
-		err = fserr.New(fserr.Invalid,
-			"no running metadata node waits for the disks of %q; 'vulcan status' names the awaited nodes", nodes)
+		err = noWaitErr
 	}
 	slices.Sort(groups)
 	return slices.Compact(groups), err
+}
+
+// listAbsentNodes returns the sorted addresses of the members that responses name, except excludedAddresses.
+func listAbsentNodes(responses []*multiraftpb.DescribeWaitResponse, excludedAddresses []string) (absent []string) {
+	for _, response := range responses {
+		absent = append(absent, response.MemberAddresses...)
+	}
+	slices.Sort(absent)
+	return slices.DeleteFunc(slices.Compact(absent),
+		func(address string) bool { return slices.Contains(excludedAddresses, address) })
 }

@@ -2099,8 +2099,10 @@ type DescribeWaitResponse struct {
 	Description string `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
 	// Those of core.WaitStatus.
 	RunningAddresses []string `protobuf:"bytes,2,rep,name=running_addresses,json=runningAddresses,proto3" json:"running_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The metadata nodes in this node's cluster map, and those in its membership file that the map may be too old to have.
+	MemberAddresses []string `protobuf:"bytes,3,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DescribeWaitResponse) Reset() {
@@ -2143,6 +2145,13 @@ func (x *DescribeWaitResponse) GetDescription() string {
 func (x *DescribeWaitResponse) GetRunningAddresses() []string {
 	if x != nil {
 		return x.RunningAddresses
+	}
+	return nil
+}
+
+func (x *DescribeWaitResponse) GetMemberAddresses() []string {
+	if x != nil {
+		return x.MemberAddresses
 	}
 	return nil
 }
@@ -2393,10 +2402,11 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\x13DeclareLostResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"\x15\n" +
-	"\x13DescribeWaitRequest\"e\n" +
+	"\x13DescribeWaitRequest\"\x90\x01\n" +
 	"\x14DescribeWaitResponse\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12+\n" +
-	"\x11running_addresses\x18\x02 \x03(\tR\x10runningAddressesB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
+	"\x11running_addresses\x18\x02 \x03(\tR\x10runningAddresses\x12)\n" +
+	"\x10member_addresses\x18\x03 \x03(\tR\x0fmemberAddressesB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
 
 var (
 	file_multiraftpb_multiraft_proto_rawDescOnce sync.Once

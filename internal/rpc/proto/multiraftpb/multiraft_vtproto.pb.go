@@ -731,6 +731,11 @@ func (m *DescribeWaitResponse) CloneVT() *DescribeWaitResponse {
 		copy(tmpContainer, rhs)
 		r.RunningAddresses = tmpContainer
 	}
+	if rhs := m.MemberAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MemberAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1850,6 +1855,15 @@ func (this *DescribeWaitResponse) EqualVT(that *DescribeWaitResponse) bool {
 	}
 	for i, vx := range this.RunningAddresses {
 		vy := that.RunningAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.MemberAddresses) != len(that.MemberAddresses) {
+		return false
+	}
+	for i, vx := range this.MemberAddresses {
+		vy := that.MemberAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -3751,6 +3765,15 @@ func (m *DescribeWaitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MemberAddresses) > 0 {
+		for iNdEx := len(m.MemberAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MemberAddresses[iNdEx])
+			copy(dAtA[i:], m.MemberAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MemberAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.RunningAddresses) > 0 {
 		for iNdEx := len(m.RunningAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RunningAddresses[iNdEx])
@@ -4516,6 +4539,12 @@ func (m *DescribeWaitResponse) SizeVT() (n int) {
 	}
 	if len(m.RunningAddresses) > 0 {
 		for _, s := range m.RunningAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.MemberAddresses) > 0 {
+		for _, s := range m.MemberAddresses {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -9046,6 +9075,38 @@ func (m *DescribeWaitResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RunningAddresses = append(m.RunningAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MemberAddresses = append(m.MemberAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
