@@ -8,7 +8,14 @@
   have answered too. The replaced replica then sees the newer configuration, in which it is no voter. `status` and `declare-lost` also
   call the nodes that are named so. Without that, the first attempt left the cluster down, because no command reached the successor.
 - **Rejected:** Comparing positions in the command, whose list of nodes comes from the same outdated map.
-- **Limit:** A successor that is not running cannot be found, because no running node has a record of it
-  (`TestN6ReplacedReplicaWaitsForItsStoppedSuccessor`, an expected failure).
-- **Cost:** One reply field. A declaration has no effect while the survivor cannot reach a running metadata node.
-- **Tests:** `TestN6ReplacedReplicaDoesNotContinueItsGroup`, `TestGroupsContinueFromTheSuccessorOfAReplacedNode`.
+- **Second fix:** A stopped successor is in the membership files of the erased nodes, which lie outside their data directories. Nodes
+  now report those addresses, and `declare-lost` refuses while one neither answers nor is declared. An outdated map from the replaced node
+  would overwrite that file, so a node keeps the addresses that a map lacks until the control leader has answered it.
+- **Limit:** If the former peers have lost that file too, or run an earlier build, the running metadata nodes have the state of a cluster
+  in which no node was replaced, and whose recovery must succeed (`TestN6ReplacedReplicaWaitsForItsStoppedSuccessor`, an expected failure).
+  A new node can then get the successor's id. In one run, the returning successor later took that id back and kept the new node out;
+  `status` was unhealthy and named it, and no save after the recovery was lost.
+- **Cost:** Two reply fields. A declaration has no effect while the survivor cannot reach a running metadata node, and must name every
+  metadata node that is down.
+- **Tests:** `TestN6ReplacedReplicaDoesNotContinueItsGroup`, `TestGroupsContinueFromTheSuccessorOfAReplacedNode`,
+  `TestDeclarationWaitsForTheStoppedSuccessorOfAReplacedNode`.

@@ -14,8 +14,13 @@ From the code: a shard that continued from a replica which had missed the last r
 
 - Completing a rename instead of undoing it. If the source's shard has lost the file's save too, that would put an empty file in place of a good one.
 - Rolling all shards back to one instant, which discards intact commits.
-- Telling a lost unlink from half of a rename by history alone. In 4 of 600 random histories a renamed file kept two names. An inode now records that one of its hard links was removed. A removal that was lost before format 4 lacks that record, and the file can then keep the removed name instead of its newest one.
+- Telling a lost unlink from half of a rename by history alone. In 4 of 600 random histories a renamed file kept two names. An inode now records that one of its hard links was removed. That record alone was not enough: a lost unlink still cost a file another name in 12 of 100 random histories of format 4, where a link looked like a rename from its source directory, and in 17 of 100 of formats 2 and 3, which lack the record. The repair now also compares the `ctime` with the start of the name, and recognizes an early link by its missing source directory. None of 2,500 histories per format then lost a name.
+- Keeping both names whenever the newer one has no source directory. A renamed file kept two in 2 of 600 histories.
+
+**Limit:** Before format 4, a link followed by a lost unlink can leave the same records as two half-lost renames, once the file's former names have left history. No repair is right for both, and it undoes the rename.
+
+**Cost of that second fix:** Where a half-lost rename cannot be told from a lost unlink, the file keeps both names. That needs a source on another shard than the file's, and either format 2 or a file with hard links.
 
 **Cost:** Fields and a command of format 3. All shards are unavailable for five passes over the entries or their history and two over the inodes. The control leader needs memory for all directories, as `fsck` does. Neither was measured on a large tree.
 
-**Tests:** `TestDeclaredLossKeepsRenamesAtomic`, `TestPartlyLostChangeIsAtomic`, `TestRandomLossesAreRepaired`, `TestShardThatMissedARecoveryNeedsAnotherInTheSameGeneration`. `TestLostUnlinkOfFormat2KeepsTheOtherLink` is an expected failure.
+**Tests:** `TestDeclaredLossKeepsRenamesAtomic`, `TestPartlyLostChangeIsAtomic`, `TestRandomLossesAreRepaired`, `TestShardThatMissedARecoveryNeedsAnotherInTheSameGeneration`. `TestLostUnlinkOfFormat2KeepsTheOtherLink` and `TestLostUnlinkKeepsAllOtherLinks` cover hard links, and `TestLostUnlinkOfFormat2WithoutHistoryKeepsTheOtherLink` is an expected failure.

@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // scenario has the root on Shards[0], and the directories a, b and c on the next three shards.
@@ -172,15 +173,28 @@ func TestShardUnderRepairRefusesMutationsAndEarlierRepairs(t *testing.T) {
 	require.True(t, fserr.Is(err, fserr.Unavailable), "%v", err)
 }
 
-func TestLostUnlinkOfFormat2KeepsTheOtherLink(t *testing.T) {
-	s := newScenarioWithFormat(t, version.Format2)
+// loseUnlink loses the removal of /a/linked, and reports whether the file keeps /b/linked.
+func (s *scenario) loseUnlink() (keepsOtherLink bool) {
 	file, snapshot := s.listPaths()["/b/linked"], s.takeSnapshot()
 	s.removeEntry(s.a, "linked", false)
 	s.Recover()
 	s.rollBackShard(s.Shards[1], snapshot)
 	s.RaiseFormat()
 	s.repairTree()
-	require.Equal(t, file, s.listPaths()["/b/linked"])
+	paths := s.listPaths()
+	require.Contains(s.T, []uint64{paths["/a/linked"], paths["/b/linked"]}, file)
+	return paths["/b/linked"] == file
+}
+
+func TestLostUnlinkOfFormat2KeepsTheOtherLink(t *testing.T) {
+	require.True(t, newScenarioWithFormat(t, version.Format2).loseUnlink())
+}
+
+func TestLostUnlinkOfFormat2WithoutHistoryKeepsTheOtherLink(t *testing.T) {
+	s := newScenarioWithFormat(t, version.Format2)
+	s.advanceEpoch(&namespacepb.AdvanceEpochRequest{Epoch: s.Shards[0].Machine.GetShardRecord().Epoch + 1})
+	s.reclaimHistory()
+	knownbug.ExpectFailure(t, "recovery-1", !s.loseUnlink(), "the file keeps only its removed name")
 }
 
 func TestLostUnlinkKeepsAllOtherLinks(t *testing.T) {
