@@ -18,6 +18,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/daemon/selfservice"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
@@ -39,6 +40,9 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 	markDescriptorsCloseOnExec()
 	return runProcess(ctx, file, pki.RoleClient|pki.RoleAdmin, func(p *process) error {
 		fuse.AbortKilledMounts(p.logger)
+		if err := procfs.WatchForks(); err != nil {
+			p.logger.Info("fork events are unavailable, so the ancestors of orphans are inferred", "error", err)
+		}
 		bindTimeout := cmp.Or(file.Client.Timeout.Duration, leaderclient.DefaultTimeout)
 		bindCtx, stopBinding := context.WithTimeout(ctx, bindTimeout)
 		defer stopBinding()

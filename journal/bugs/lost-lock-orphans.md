@@ -1,4 +1,4 @@
-# The fence of a lost lock misjudges orphans (open)
+# The fence of a lost lock misjudges orphans (open without fork events)
 
 **Found by** the project's own notes, which had it as a caveat.
 
@@ -12,6 +12,9 @@ refuses the other jobs of its script. Fencing each process that has the lock fil
 needs the machine's fork events, for which a mount is not always privileged.
 
 **Partly fixed.** If the orphan's parent had inherited the lock's descriptor, its exit records the orphan, as for
-[realuse-5](realuse-5-background-descendant.md). Other orphans, and the unrelated process, are still misjudged.
+[realuse-5](realuse-5-background-descendant.md).
 
-**Test.** `TestOpenLockBugs/LostLockFencesExactlyTheDescendantsOfItsHolder`, expected to fail.
+**Fixed with fork events.** The fence uses the fork records of realuse-5. It refuses a recorded descendant, and admits a process whose
+recorded ancestry reaches one that is older than the holder. Without a record it infers as before, also for forks from before the mount's start.
+
+**Tests.** `TestOpenLockBugs/LostLockFencesExactlyTheDescendantsOfItsHolder`. `TestOrphansWithoutForkEvents` is expected to fail.

@@ -1,4 +1,4 @@
-# A background descendant gets no hand-off (open)
+# A background descendant gets no hand-off (open without fork events)
 
 - **Found by** an independent model that ran real programs.
 - **Symptom:** after `system("tool >> table &")` the tool reads the old version, and the writer's close undoes its appends.
@@ -6,5 +6,11 @@
 - **Failed attempt:** accepting an orphan that started while a child of the writer ran, in the same cgroups, and in the same process group or a new session. Unrelated jobs meet those conditions, so it was undone ([saves-1](saves-1-unrelated-job-reads-unsaved-bytes.md), [saves-2](saves-2-unrelated-job-discards-unsaved-bytes.md)).
 - **Partly fixed:** since [saves-6](saves-6-append-after-truncation-to-header.md), a writer that has truncated the file keeps those appends. The tool still reads the old version.
 - **Fixed for inherited descriptors:** an exiting process closes its descriptors before its children are adopted, so that `FLUSH` records their ancestry (`openfile/orphans.go`). This costs a few reads of `/proc` per such exit.
-- **Remains:** with `O_CLOEXEC`, as in Python, the exit of the process in between sends the mount no request.
-- **Test:** `TestHandOffToOrphans/BackgroundToolExtendsUnsavedBytes`, an expected failure.
+- **Fixed with fork events:** with `O_CLOEXEC`, as in Python, the exit of the process in between sends the mount no request. So the mount
+  opens a dummy perf event on each CPU, and keeps the creator of each process (`procfs/fork_tree.go`). The kernel writes that record before
+  the child runs, and a query reads the rings first, so nothing is inferred. After an overflow, only running processes keep their records.
+- **Rejected:** the netlink process connector works only in the initial PID, user and network namespaces.
+- **Cost:** one thread, and a descriptor and 68 KiB per CPU. The kernel writes 32 bytes for each start and exit of a thread.
+- **Remains:** mounts without `CAP_PERFMON` or `CAP_SYS_ADMIN` or with a boottime offset, forks on a CPU that came online later, and forks
+  after a ring has filled, which takes 1,024 threads on one CPU while the mount does not run.
+- **Tests:** `TestHandOffToOrphans`. `TestOrphansWithoutForkEvents` is an expected failure.

@@ -32,6 +32,15 @@ func testDirectoryLockExcludesAnotherMount(t *testing.T, f fixture) {
 }
 
 func testLostLockFencesExactlyTheDescendantsOfItsHolder(t *testing.T, f fixture) {
+	requireRoot(t)
+	isOrphanFenced, isUnrelatedFenced := checkFenceOfLostLock(t, f)
+	require.True(t, isOrphanFenced, "an orphan without the lock's descriptor is not fenced")
+	require.False(t, isUnrelatedFenced, "an unrelated process with a new Unix session is fenced")
+}
+
+// checkFenceOfLostLock requires the fence of an orphan whose parent had the lock's descriptor. isOrphanFenced
+// describes one whose parent had not.
+func checkFenceOfLostLock(t *testing.T, f fixture) (isOrphanFenced, isUnrelatedFenced bool) {
 	const createDirectory = `
 def create_directory(name):
     send_line("started")
@@ -76,13 +85,10 @@ signal.pause()
 	runWhilePaused(t, f, 0, func() {
 		require.NoError(t, unix.Flock(int(openFile(t, f.b+"/lock", os.O_RDWR).Fd()), unix.LOCK_EX))
 	})
-	orphanResult, unrelatedResult := runJobStep(orphan), runJobStep(unrelated)
+	require.Equal(t, "Input/output error", runJobStep(orphan))
+	unrelatedResult, orphanResult := runJobStep(unrelated), runJobStep(orphanWithoutDescriptor)
 	require.Subset(t, []string{"created", "Input/output error"}, []string{orphanResult, unrelatedResult})
-	require.Equal(t, "Input/output error", orphanResult)
-	knownbug.ExpectFailure(t, "lost-lock-orphans", runJobStep(orphanWithoutDescriptor) == "created",
-		"an orphan without the lock's descriptor is not fenced")
-	knownbug.ExpectFailure(t, "lost-lock-orphans", unrelatedResult != "created",
-		"an unrelated process with a new Unix session is fenced")
+	return orphanResult != "created", unrelatedResult != "created"
 }
 
 func testLostLockFencesTheSavesOfKilledProcesses(t *testing.T, f fixture) {

@@ -4,22 +4,31 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // TestHandOffToOrphans checks which processes without a living parent see a writer's unsaved bytes.
 func TestHandOffToOrphans(t *testing.T) {
 	runCases(t, startCluster(t),
-		testBackgroundToolExtendsUnsavedBytes, testUnrelatedOrphanReadsSavedVersion, testUnrelatedSessionIsNoRecipient)
+		testBackgroundToolExtendsUnsavedBytes, testUnrelatedOrphanReadsSavedVersion, testUnrelatedSessionIsNoRecipient,
+		testOrphanFromBeforeTheLastWriteReadsSavedVersion)
 }
 
 const writeHeader = `os.write(table := os.open("table", os.O_WRONLY | os.O_TRUNC), b"header\n")`
 
 func testBackgroundToolExtendsUnsavedBytes(t *testing.T, f fixture) {
+	requireRoot(t)
 	require.Equal(t, "header", runBackgroundTool(t, f, "[table]"))
-	line := runBackgroundTool(t, f, "[]")
-	knownbug.ExpectFailure(t, "realuse-5", line == "old", "a descendant read the saved version")
+	require.Equal(t, "header", runBackgroundTool(t, f, "[]"))
+}
+
+func testOrphanFromBeforeTheLastWriteReadsSavedVersion(t *testing.T, f fixture) {
+	saveFile(t, f.a+"/table", "old\n")
+	startSteppedProgram(t, f.a, writeHeader+`
+shell = subprocess.Popen("exec 8<&0; (read -r line <&8; cat table; true) &", shell=True, stdin=subprocess.PIPE)
+shell.wait()
+os.write(table, b"half of a row")
+shell.stdin.close()
+signal.pause()`).requireLine("old")
 }
 
 // runBackgroundTool returns the line that an orphan reads. inheritedDescriptors is a Python list.

@@ -97,7 +97,8 @@ func (f *File) findAncestorWriters(
 		isTemporaryFile := h.isCreator && h.flags&(syscall.O_ACCMODE|syscall.O_EXCL) == syscall.O_RDWR|syscall.O_EXCL
 		for _, holder := range slices.Compact([]procfs.ThreadID{h.openerProcess, procfs.FindProcess(h.getLastUser())}) {
 			index := slices.Index(ancestry, holder)
-			if isRecipient(writerFacts{index, isTemporaryFile, c.lastEdit}, getStart) {
+			if isRecipient(writerFacts{index, isTemporaryFile, c.lastEdit}, getStart) ||
+				index < 0 && procfs.FindBranchStart(holder, presentAncestry...).IsAfter(c.lastEdit) {
 				handOffs = append(handOffs, c.handOff)
 				break
 			}

@@ -8,6 +8,7 @@ import (
 
 // Linux does not record an orphan's first parent. But an exiting process closes its descriptors before its children
 // are adopted, so the Flush of an inherited descriptor can. Hand-offs and the fence of a lost lock use that record.
+// Unlike procfs.WatchForks, it needs no privilege.
 
 // orphanRecord is a value of Handle.orphans.
 type orphanRecord struct {

@@ -48,10 +48,14 @@ func ReadInstant() (instant Instant) {
 		lastID, _ := strconv.ParseUint(string(line[bytes.LastIndexByte(line, ' ')+1:]), 10, 32)
 		instant.LastID = ThreadID(lastID)
 	}
+	instant.Tick = readBootTimeNs() / nanosecondsPerTick
+	return instant
+}
+
+func readBootTimeNs() int64 {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // It fails only for an unknown clock.
-	instant.Tick = now.Nano() / nanosecondsPerTick
-	return instant
+	return now.Nano()
 }
 
 // ReadStart returns when process started, or the zero Instant if it has exited. It

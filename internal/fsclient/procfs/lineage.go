@@ -11,7 +11,8 @@ import (
 )
 
 // The kernel gives an orphan to the nearest ancestor that is a subreaper, or to the init process of its PID
-// namespace, and keeps no record of its first parent. So its descent can be ruled out, but not established.
+// namespace, and keeps no record of its first parent. Unless WatchForks has recorded that, its descent can be ruled
+// out, but not established.
 
 // startTimeout bounds the wait for the exec lock of a process.
 const startTimeout = time.Second
@@ -128,7 +129,8 @@ func (a Ancestor) mayHaveDescendant(thread ThreadID, isInJob func(orphan process
 	child := readStatus(thread)
 	for depth := 0; a.Process != 0 && child.id != 0 && depth < maxAncestryLength; depth++ {
 		parent := readStatus(child.parent)
-		if child.id == a.Process || a.mayHaveOrphan(child, parent, isInJob) {
+		if child.id == a.Process || FindBranchStart(a.Process, child.id).IsAfter(a.Start) ||
+			a.mayHaveOrphan(child, parent, isInJob) {
 			return true
 		}
 		child = parent
@@ -140,7 +142,7 @@ func (a Ancestor) mayHaveOrphan(child, parent processStatus, isInJob func(proces
 	// Nothing shows that parent is a subreaper, except that child has not inherited its session or process group.
 	mayBeAdopted := parent.isInit || child.session != parent.session ||
 		child.processGroup != parent.processGroup && child.processGroup == a.ProcessGroup
-	if !mayBeAdopted || child.parent == 0 || !isInJob(child) {
+	if !mayBeAdopted || child.parent == 0 || !isInJob(child) || a.excludesAdoption(child) {
 		return false
 	}
 	// The caller may hold a mutex for which an execve waits, with the exec lock.

@@ -1,0 +1,39 @@
+package posix
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+// A mount in a time namespace with a boottime offset has no fork events, like one without privileges.
+func TestOrphansWithoutForkEvents(t *testing.T) {
+	requireRoot(t)
+	requirePrograms(t, "unshare")
+	cluster := testcluster.Create(t, localcluster.Spec{
+		Meta: localcluster.Tier{Count: 3}, Storage: localcluster.Tier{Count: 3}, Mount: localcluster.Tier{Count: 2},
+		Configure: func(_ localcluster.Node, file *config.File) { file.Meta.SessionTimeout.Duration = 4 * time.Second },
+	})
+	cluster.MountExecutable = t.TempDir() + "/vulcan"
+	script := "#!/bin/sh\nexec unshare --time --boottime 1 '" + cluster.Executable + "' \"$@\"\n"
+	require.NoError(t, os.WriteFile(cluster.MountExecutable, []byte(script), 0o755))
+	cluster.StartStoppedNodes()
+	f := newFixture(t, cluster)
+
+	require.Equal(t, "header", runBackgroundTool(t, f, "[table]"))
+	line := runBackgroundTool(t, f, "[]")
+	knownbug.ExpectFailure(t, "realuse-5", line == "old", "a descendant read the saved version")
+
+	isOrphanFenced, isUnrelatedFenced := checkFenceOfLostLock(t, f)
+	knownbug.ExpectFailure(t, "lost-lock-orphans", !isOrphanFenced,
+		"an orphan without the lock's descriptor is not fenced")
+	knownbug.ExpectFailure(t, "lost-lock-orphans", isUnrelatedFenced,
+		"an unrelated process with a new Unix session is fenced")
+}
