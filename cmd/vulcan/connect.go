@@ -8,16 +8,23 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 )
 
 // clientCommand is the body of a command that works on the cluster's files.
 type clientCommand func(ctx context.Context, cluster *client.Client, arguments []string) error
 
+// connectClient opens a session whose calls survive a suspension of the command.
+func (o *globalOptions) connectClient(ctx context.Context) (*client.Client, error) {
+	ctxtime.WatchPauses()
+	return client.Connect(ctx, client.Options{ConfigFile: o.configPath})
+}
+
 // withClient returns a RunE function that runs command in a session.
 func (o *globalOptions) withClient(run clientCommand) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		cluster, err := client.Connect(command.Context(), client.Options{ConfigFile: o.configPath})
+		cluster, err := o.connectClient(command.Context())
 		if err != nil {
 			return err
 		}

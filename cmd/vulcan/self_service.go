@@ -34,7 +34,7 @@ func (o *globalOptions) withFileService(
 	run func(ctx context.Context, cluster fileService, arguments []string) error,
 ) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		cluster, connectErr := client.Connect(command.Context(), client.Options{ConfigFile: o.configPath})
+		cluster, connectErr := o.connectClient(command.Context())
 		if connectErr == nil {
 			defer cluster.Close()
 			return run(command.Context(), cluster, arguments)

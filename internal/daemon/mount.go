@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/heapgoal"
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
@@ -37,6 +38,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 	signal.Notify(interrupts, os.Interrupt)
 	defer signal.Stop(interrupts)
 	heapgoal.Start()
+	ctxtime.WatchPauses()
 	markDescriptorsCloseOnExec()
 	return runProcess(ctx, file, pki.RoleClient|pki.RoleAdmin, func(p *process) error {
 		fuse.AbortKilledMounts(p.logger)

@@ -6,5 +6,4 @@
 - **Cause:** an open that cannot pin its version's epoch records a hold in the current session, and returned that session's expiry.
 - **Fix:** it waits up to `client.timeout` for the next session, and records the hold there.
 - **Test:** `TestOpenRepeatsItsHoldAfterSessionExpiry`. On real mounts, 32 pauses beside 64 opening threads showed no failure, with or without the fix.
-- **Other possible cause of that run, not fixed:** a pause counts against the timeout of the calls in flight, and the test's 8 s leave 2 s of it.
-  Pauses of 8 s with a timeout of 5 s give `EIO` from `open`, as in 0.4.0.
+- **Other possible cause of that run:** [a pause counted against timeouts](pause-counts-against-timeout.md), and the test's 8 s left 2 s.

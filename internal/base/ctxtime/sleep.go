@@ -1,4 +1,4 @@
-// Package ctxtime provides delays that a context can cancel.
+// Package ctxtime provides delays that a context can cancel, and timeouts that exclude the pauses of this process.
 package ctxtime
 
 import (

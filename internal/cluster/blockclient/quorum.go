@@ -9,6 +9,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
@@ -118,7 +119,7 @@ func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
 	c.hedgeBudget.recordCall()
 	q.beginPass(c.options.Maps.Map())
 	ctx, cancel := context.WithCancel(ctx)
-	err := q.waitForSuccess(ctx, startTime.Add(c.options.Timeout))
+	err := q.waitForSuccess(ctx, ctxtime.NewDeadline(c.options.Timeout))
 	cancel()
 	for range q.inFlight {
 		bufpool.Put((<-q.results).data)
@@ -127,12 +128,12 @@ func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
 	return q.data, err
 }
 
-func (q *quorum) waitForSuccess(ctx context.Context, deadline time.Time) error {
+func (q *quorum) waitForSuccess(ctx context.Context, deadline ctxtime.Deadline) error {
 	timer := time.NewTimer(q.client.options.Timeout)
 	defer timer.Stop()
 	for len(q.succeeded) < q.requiredCount {
 		now := time.Now()
-		if !now.Before(deadline) {
+		if deadline.HasPassed() {
 			return q.describeFailure(fserr.Unavailable, q.lastFailure)
 		}
 		// A result that waits for a descheduled client is not its node's delay.
@@ -145,7 +146,7 @@ func (q *quorum) waitForSuccess(ctx context.Context, deadline time.Time) error {
 				return err
 			}
 		}
-		timer.Reset(time.Until(q.getNextEventTime(deadline)))
+		timer.Reset(time.Until(q.getNextEventTime(deadline.GetTime())))
 		select {
 		case finished := <-q.results:
 			q.recordResult(finished)

@@ -87,7 +87,7 @@ type call[Request, Response any] struct {
 	request  *Request
 	wait     time.Duration
 	start    time.Time
-	deadline time.Time
+	deadline ctxtime.Deadline
 	// allowsFollower means that an answer does not identify the leader.
 	allowsFollower bool
 
@@ -97,10 +97,9 @@ type call[Request, Response any] struct {
 func newCall[Request, Response any](
 	router *Router, group ids.GroupID, method *rpc.Method[Request, Response], request *Request, wait time.Duration,
 ) *call[Request, Response] {
-	now := time.Now()
 	return &call[Request, Response]{
 		router: router, group: group, method: method, request: request,
-		wait: wait, start: now, deadline: now.Add(router.options.Timeout + wait),
+		wait: wait, start: time.Now(), deadline: ctxtime.NewDeadline(router.options.Timeout + wait),
 	}
 }
 
@@ -134,13 +133,13 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 			}
 			lastErr, s.previous, s.previousEnd = attempted.err, address, time.Now()
 			if fserr.Is(attempted.err, fserr.Overloaded) {
-				c.router.getNode(address).waitForRetryToken(ctx, c.deadline)
+				c.router.getNode(address).waitForRetryToken(ctx, c.deadline.GetTime())
 			}
 		}
 		if err := c.waitBeforeRetry(ctx, &s, retryIndex, address == ""); err != nil {
 			return result[Response]{err: errors.Join(c.describeFailure(lastErr), err)}
 		}
-		if time.Now().After(c.deadline) || c.router.options.Pool.IsClosed() {
+		if c.deadline.HasPassed() || c.router.options.Pool.IsClosed() {
 			return result[Response]{err: c.describeFailure(lastErr)}
 		}
 		address = c.chooseNextAddress(&s, retryIndex, attempted.err)
@@ -158,7 +157,7 @@ func (c *call[Request, Response]) attempt(ctx context.Context, address string, p
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	hedged := make(chan result[Response], 1)
-	timer := time.AfterFunc(min(c.wait+delay, time.Until(c.deadline)), func() {
+	timer := time.AfterFunc(min(c.wait+delay, time.Until(c.deadline.GetTime())), func() {
 		hedged <- c.retry(ctx, append(slices.Clip(pending), address))
 		cancel()
 	})
@@ -223,14 +222,14 @@ func (c *call[Request, Response]) waitBeforeRetry(
 	for _, address := range s.pending {
 		overloadDelay = max(overloadDelay, c.router.getOverloadDelay(address))
 		if remaining := c.router.getRemainingAnswerTime(address); remaining > 0 {
-			ctxtime.Sleep(ctx, min(max(remaining, overloadDelay), time.Until(c.deadline)))
+			ctxtime.Sleep(ctx, min(max(remaining, overloadDelay), time.Until(c.deadline.GetTime())))
 			return ctx.Err()
 		}
 	}
 	if overloadDelay > 0 {
-		ctxtime.Sleep(ctx, min(overloadDelay, time.Until(c.deadline)))
+		ctxtime.Sleep(ctx, min(overloadDelay, time.Until(c.deadline.GetTime())))
 	}
-	hasTurn := wasSkipped && len(s.pending) > 0 && c.router.waitForProbeTurn(ctx, s, c.deadline)
+	hasTurn := wasSkipped && len(s.pending) > 0 && c.router.waitForProbeTurn(ctx, s, c.deadline.GetTime())
 	if hasTurn && overloadDelay == 0 {
 		c.router.refreshReplicas()
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
@@ -226,7 +227,7 @@ func (p *protection) recordInitialHold(ctx context.Context) error {
 	if !fserr.Is(err, fserr.SessionExpired) && !errors.Is(err, leaderclient.ErrUnknownOutcome) {
 		return err
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, p.store.options.Timeout)
+	waitCtx, cancel := ctxtime.WithRunningTimeout(ctx, p.store.options.Timeout)
 	defer cancel()
 	if _, waitErr := p.store.session.WaitForReplacement(waitCtx, session); waitErr != nil {
 		return err

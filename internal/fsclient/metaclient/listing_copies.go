@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
@@ -111,7 +112,7 @@ func (c *Client) ReadListing(ctx context.Context, directory ids.Inode) (_ partit
 func (c *Client) updateCopy(
 	ctx context.Context, directory ids.Inode, kept *listingCopy, maxEntries int, earliestStart time.Time,
 ) (partition.Listing, error) {
-	waitCtx, cancel := context.WithTimeout(ctx, c.router.Timeout())
+	waitCtx, cancel := ctxtime.WithRunningTimeout(ctx, c.router.Timeout())
 	defer cancel()
 	if err := kept.updatePermit.Acquire(waitCtx, 1); err != nil {
 		return partition.Listing{}, fserr.New(fserr.Unavailable, "wait for a listing of directory %d: %v",

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -145,7 +146,7 @@ func (c *Client) mutateShard(ctx context.Context, request *namespacepb.MutateReq
 	if !fserr.Is(err, fserr.SessionExpired) {
 		return result, err
 	}
-	replacementCtx, cancel := context.WithTimeout(ctx, c.router.Timeout())
+	replacementCtx, cancel := ctxtime.WithRunningTimeout(ctx, c.router.Timeout())
 	defer cancel()
 	replacement, waitErr := c.session.WaitForReplacement(replacementCtx, session)
 	if waitErr != nil {

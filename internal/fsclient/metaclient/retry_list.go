@@ -41,7 +41,7 @@ func (l *retryList[Key]) waitForCalls(ctx context.Context, timeout time.Duration
 	if l.countCalls() == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := ctxtime.WithRunningTimeout(ctx, timeout)
 	defer cancel()
 	_, err := l.pending.WaitUntil(ctx, func(keys []*Key) bool { return !slices.ContainsFunc(keys, matches) })
 	return err

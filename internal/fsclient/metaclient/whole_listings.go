@@ -26,8 +26,8 @@ func (page DirectoryPage) IsWholeListing() bool {
 // permission. If the leaders lose the changes, it starts again until the timeout after the first loss.
 func (c *Client) ReadWholeListing(ctx context.Context, directory uint64) (*partition.PackedListing, error) {
 	listing, err := c.partitions.ReadWholeListing(ctx, directory)
-	deadline, backoff := time.Now().Add(c.router.Timeout()), minListingBackoff
-	for errors.Is(err, partition.ErrChangesLost) && time.Now().Before(deadline) && ctxtime.Sleep(ctx, rand.N(backoff)) {
+	deadline, backoff := ctxtime.NewDeadline(c.router.Timeout()), minListingBackoff
+	for errors.Is(err, partition.ErrChangesLost) && !deadline.HasPassed() && ctxtime.Sleep(ctx, rand.N(backoff)) {
 		listing, err = c.partitions.ReadWholeListing(ctx, directory)
 		backoff = min(2*backoff, maxListingBackoff)
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -191,7 +192,7 @@ func (f *File) limitSavesAtOpen(ctx context.Context) (context.Context, context.C
 	if f.table.cache == nil || evaluate(f, func() bool { return len(f.copies) == 0 }) {
 		return ctx, func() {} // A derived context would tell the mount that the request may block.
 	}
-	return context.WithTimeout(ctx, f.table.client.Timeout)
+	return ctxtime.WithRunningTimeout(ctx, f.table.client.Timeout)
 }
 
 // OpenState opens a handle on a view of its own. A reader sees the version in state, which
