@@ -8,14 +8,9 @@ import (
 	"os/exec"
 	"regexp"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/vulcan-fs/vulcan/internal/daemon/config"
-	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
-	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 // startJob runs script until it calls wait_for_resume. The result resumes it and returns its further output.
@@ -48,11 +43,13 @@ func makeOrphanScript(name, launcher string) string {
 }
 
 func TestF6FormerLockHolderChangesNothingUntilItClosesTheLock(t *testing.T) {
+	requireRoot(t)
+	checkFormerLockHolders(t, startClusterWithShortSessions(t), require.NoError)
+}
+
+// checkFormerLockHolders passes the result of an unrelated save in a new Unix session to checkNewSession.
+func checkFormerLockHolders(t *testing.T, f fixture, checkNewSession require.ErrorAssertionFunc) {
 	requirePrograms(t, "bash", "flock", "perl")
-	f := newFixture(t, testcluster.Start(t, testcluster.Options{
-		StorageCount: 3, MountCount: 2,
-		Configure: func(_ localcluster.Node, file *config.File) { file.Meta.SessionTimeout.Duration = 4 * time.Second },
-	}))
 	const refused = "refused\n"
 	jobs := []struct{ name, script, expectedOutput, expectedContent string }{
 		{"child", `flock child.lock bash -c 'wait_for_resume; cp stale child || echo refused'`, refused, "newer"},
@@ -82,17 +79,16 @@ func TestF6FormerLockHolderChangesNothingUntilItClosesTheLock(t *testing.T) {
 			saveFile(t, f.b+"/"+job.name, "newer")
 		}
 	})
-	// A new Unix session in a holder's cgroup cannot be distinguished from its orphan.
 	saveInNewSession := func() error { return exec.Command("setsid", "--wait", "touch", f.a+"/session").Run() }
-	require.Error(t, saveInNewSession())
-	waitUntil(t, "the log names the former holder", func() bool {
-		return regexp.MustCompile(`processes \[[1-9][\d ]*\] lost their lock`).
-			MatchString(loadFile(t, f.GetLogPath(f.getMountNode(0))))
-	})
+	checkNewSession(t, saveInNewSession())
 	runShell(t, f.a, "timeout 60 cp stale younger")
 	for index, job := range jobs {
 		require.Equal(t, job.expectedOutput, resumeJob[index](), job.name)
 		require.Equal(t, job.expectedContent, loadFile(t, f.b+"/"+job.name), job.name)
 	}
+	waitUntil(t, "the log names the former holder", func() bool {
+		return regexp.MustCompile(`processes \[[1-9][\d ]*\] lost their lock`).
+			MatchString(loadFile(t, f.GetLogPath(f.getMountNode(0))))
+	})
 	waitUntil(t, "a new Unix session can save", func() bool { return saveInNewSession() == nil })
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // A mount in a time namespace with a boottime offset has no fork events, like one without privileges.
-func TestOrphansWithoutForkEvents(t *testing.T) {
+func startClusterWithoutForkEvents(t *testing.T) fixture {
 	requireRoot(t)
 	requirePrograms(t, "unshare")
 	cluster := testcluster.Create(t, localcluster.Spec{
@@ -25,8 +25,16 @@ func TestOrphansWithoutForkEvents(t *testing.T) {
 	script := "#!/bin/sh\nexec unshare --time --boottime 1 '" + cluster.Executable + "' \"$@\"\n"
 	require.NoError(t, os.WriteFile(cluster.MountExecutable, []byte(script), 0o755))
 	cluster.StartStoppedNodes()
-	f := newFixture(t, cluster)
+	return newFixture(t, cluster)
+}
 
+// A new Unix session in a holder's cgroup cannot be distinguished from its orphan.
+func TestFormerLockHolderChangesNothingWithoutForkEvents(t *testing.T) {
+	checkFormerLockHolders(t, startClusterWithoutForkEvents(t), require.Error)
+}
+
+func TestOrphansWithoutForkEvents(t *testing.T) {
+	f := startClusterWithoutForkEvents(t)
 	require.Equal(t, "header", runBackgroundTool(t, f, "[table]"))
 	line := runBackgroundTool(t, f, "[]")
 	knownbug.ExpectFailure(t, "realuse-5", line == "old", "a descendant read the saved version")
