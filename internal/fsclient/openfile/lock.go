@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -163,8 +164,8 @@ func (f *File) unlock(ctx context.Context, lock *namespacepb.Lock) error {
 	}
 	start, end := getLockRange(lock)
 	isLast := start <= held.ranges[0].Start && held.ranges.GetEnd() <= end
-	if isLast {
-		lock = owner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK)
+	if isLast { // Outside this range, a waiting call of the owner may have a grant that is not recorded yet.
+		lock = owner.newRangeLock(namespacepb.LockType_LOCK_TYPE_UNLOCK, filedata.Range{Start: start, End: end})
 	}
 	// The client repeats an unlock that times out.
 	_, err := f.table.client.Meta.SetLock(ctx, f.number, lock)
