@@ -120,11 +120,7 @@ func testOverlayCopiesUpAFileAtItsFirstLookup(t *testing.T, f fixture) {
 		mount -t tmpfs tmpfs .; cd "$PWD"; mkdir upper work merged
 		mount -t overlay overlay -o "lowerdir=$1,upperdir=upper,workdir=work" merged
 		echo upper >> merged/file; cat merged/file 2>&1 || true`, f.a)
-	hasSymptom := output != "lower\nupper\n"
-	if hasSymptom {
-		require.Contains(t, output, "Stale file handle")
-	}
-	knownbug.ExpectIntermittentFailure(t, "resumes-5", hasSymptom, "a file gives ESTALE after its copy-up")
+	require.Equal(t, "lower\nupper\n", output)
 }
 
 func testUncoveredPathOfAMountPointKeepsWholeVersions(t *testing.T, f fixture) {

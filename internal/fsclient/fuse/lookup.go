@@ -168,8 +168,8 @@ func (fs *fileSystem) selectViewForCall(
 	if kind != openfile.AnchorView && dentryNode != nil && dentryNode.view.CanServeNewReader() {
 		kind = openfile.SharedView
 	}
-	// An overlay never writes its lower file, so its O_PATH descriptor needs no node of its own.
-	if kind == openfile.AnchorView && fs.opensThroughOverlay(thread, call, at) {
+	// An overlay never writes its lower file, so no open through it needs a node of its own.
+	if kind != openfile.SharedView && fs.opensThroughOverlay(thread, call, at) {
 		kind = openfile.SharedView
 	}
 	kind = cmp.Or(tracked.request, kind)
