@@ -1,8 +1,11 @@
-# resumes-6: a `unix-dotfile` transaction that spans a mount's restart unlocks without a save (open)
+# resumes-6: a `unix-dotfile` transaction that spans a mount's restart unlocked without a save
 
 - **Found by** an independent model that tested the fixes of resumed jobs.
 - **Symptom:** with `synchronous=OFF`, `COMMIT` succeeds, but another mount does not see it. The connection's `close` then undoes that
   mount's commit.
-- **Likely cause:** the lock's `rmdir` reaches the successor, and the stopping mount has the working copy.
-- **Attempts:** none.
-- **Test:** `TestUnsynchronizedDotLockTransactionAcrossARestart`, expected to fail.
+- **Cause:** the lock's `rmdir` reaches the successor, and the stopping mount has the working copy.
+- **Fix:** before the journal's `unlink` and the lock's `rmdir`, the successor calls `fsync` on the caller's descriptors of the database in
+  the stopping mount, through `pidfd_getfd`.
+- **Limit:** that needs the permission to trace the caller, which Yama can deny to a mount of a user other than root.
+- **Cost:** while a stopping mount writes any file, those two calls each scan `/proc/PID/fd`.
+- **Test:** `TestUnsynchronizedDotLockTransactionAcrossARestart`.

@@ -3,6 +3,7 @@ package posix
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,7 +22,7 @@ signal.pause()`, f.a)
 	startSuccessor(t, f, unix.SIGTERM)
 	program.resumeProgram()
 	program.requireLine("committed")
-	expectOutcome(t, "resumes-6", "1\n", "0\n", runShell(t, f.b, `python3 -c "$1"`, `
+	require.Equal(t, "1\n", runShell(t, f.b, `python3 -c "$1"`, `
 import sqlite3
 print(*sqlite3.connect("file:db?vfs=unix-dotfile", uri=True).execute("select count(*) from t").fetchone())`))
 }

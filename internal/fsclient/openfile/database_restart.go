@@ -2,8 +2,11 @@ package openfile
 
 import (
 	"context"
+	"errors"
 	"strings"
+	"syscall"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -40,24 +43,64 @@ func (h *Handle) checkEarlierMountAtOpen(ctx context.Context) error {
 // checkEarlierMountAtDotLock fails with ENOLCK if thread's process has opened the SQLite database of entry through a
 // replaced mount. That mount would not notice the dot lock, and so would not refresh its working copy.
 func (t *Table) checkEarlierMountAtDotLock(ctx context.Context, thread procfs.ThreadID, entry directoryEntry) error {
+	inode, err := t.findDatabaseOfEarlierMount(ctx, thread, entry)
+	if inode == 0 {
+		return err
+	}
+	t.logger.Warn("refused the dot lock of a database", "inode", inode, "reason", splitDatabaseReason)
+	return syscall.ENOLCK
+}
+
+// findDatabaseOfEarlierMount returns the inode of entry if that is an SQLite database which thread's process has opened
+// through a replaced mount, and otherwise 0.
+func (t *Table) findDatabaseOfEarlierMount(
+	ctx context.Context, thread procfs.ThreadID, entry directoryEntry,
+) (ids.Inode, error) {
 	registry := t.lockHolders.registry
 	if registry == nil || thread == 0 {
-		return nil
+		return 0, nil
 	}
 	state, isFound, err := t.lookUpRegularFile(ctx, entry)
 	if !isFound {
-		return err
+		return 0, err
 	}
 	device, err := registry.getDevice()
 	if err != nil || !procfs.HasFileOfReplacedMount(thread, device, uint64(state.GetInode()), entry.name) {
-		return err
+		return 0, err
 	}
 	f := t.AcquireFile(state)
 	defer f.Release()
 	if isDatabase, err := f.hasSavedBytes(ctx, sqliteHeader, 0); !isDatabase {
+		return 0, err
+	}
+	return f.number, nil
+}
+
+// saveDatabaseInPredecessor saves the database of the dot lock name in directory, if that lock exists and thread's
+// process has opened the database through a stopping mount.
+func (t *Table) saveDatabaseInPredecessor(
+	ctx context.Context, thread procfs.ThreadID, directory ids.Inode, name string,
+) error {
+	registry := t.lockHolders.registry
+	databaseName, isLockName := strings.CutSuffix(name, dotLockSuffix)
+	if !isLockName || registry == nil || len(*registry.predecessorFiles.Load()) == 0 {
+		return nil
+	}
+	inode, err := t.findDatabaseOfEarlierMount(ctx, thread, directoryEntry{directory, databaseName})
+	if inode == 0 {
 		return err
 	}
-	return f.refuseDatabaseLock(splitDatabaseReason)
+	if _, err := t.client.Meta.Lookup(ctx, nil, directory, name); errors.Is(err, syscall.ENOENT) {
+		return nil
+	}
+	device, err := registry.getDevice()
+	if err == nil {
+		err = procfs.SyncDescriptors(procfs.FindProcess(thread), databaseName, uint64(inode), device)
+	}
+	if errors.Is(err, syscall.EPERM) { // The mount may not trace the process, which by default has called fsync itself.
+		return nil
+	}
+	return err
 }
 
 // checkEarlierMountAtLock is checkEarlierMountAtOpen for an SQLite connection whose descriptors are not visible. Each

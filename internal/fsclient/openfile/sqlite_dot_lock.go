@@ -91,6 +91,9 @@ func (t *Table) PrepareJournalUnlink(
 	if !isJournal {
 		return nil
 	}
+	if err := t.saveDatabaseInPredecessor(ctx, thread, directory, databaseName+dotLockSuffix); err != nil {
+		return err
+	}
 	return t.runOnDotLockUsers(ctx, thread, directory, databaseName+dotLockSuffix, func(h *Handle) error {
 		if h.hasFailedCopy() { // It may be another connection's, and its writes fail.
 			return nil
@@ -105,6 +108,9 @@ func (h *Handle) hasFailedCopy() bool {
 
 // PrepareDotUnlock must precede thread's removal of the directory name from directory.
 func (t *Table) PrepareDotUnlock(ctx context.Context, thread procfs.ThreadID, directory ids.Inode, name string) error {
+	if err := t.saveDatabaseInPredecessor(ctx, thread, directory, name); err != nil {
+		t.logger.Error("the stopping mount has not saved a database before its unlock", "lock", name, "error", err)
+	}
 	return t.runOnDotLockUsers(ctx, thread, directory, name, func(h *Handle) error {
 		// A working copy with a permanent failure can never commit, so it does not need the lock.
 		if err := h.Sync(ctx); err != nil && !h.hasFailedCopy() {
