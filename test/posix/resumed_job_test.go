@@ -10,8 +10,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
@@ -30,7 +33,9 @@ func TestResumedJob(t *testing.T) {
 		testAppenderThatMissedADelayedRewriteDropsIt,
 		testStatWaitsForASecondDelayedAppend,
 		testKillDuringAChangeOfLeaderAnnouncesTheAppend,
-		testDelayedBytesLandBetweenStatAndOpen,
+		testStatOutlastsALongOutage,
+		testStatCountsADelayedRewrite,
+		testDelayedBytesLandBetweenFstatAndOpen,
 	)
 }
 
@@ -39,6 +44,13 @@ func killAppenderDuringOutage(t *testing.T, f fixture) (resumeStorage func()) {
 	resumeStorage = f.pauseStorageNodes(t)
 	job.killProcess()
 	return resumeStorage
+}
+
+// readSizeWithoutDelayedBytes returns the size in the reply to a lookup of path, which waits for only 5 s.
+func readSizeWithoutDelayedBytes(t *testing.T, path string) int64 {
+	var status unix.Statx_t
+	require.NoError(t, unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status))
+	return int64(status.Size)
 }
 
 func testResumedAppenderCountsTheDelayedBytes(t *testing.T, f fixture) {
@@ -77,8 +89,7 @@ func testAppenderThatMissedADelayedRewriteDropsIt(t *testing.T, f fixture) {
 	job, b := startUnsavedWriter(t, f, "os.O_TRUNC", ""), f.b+"/file"
 	discardedCount, resumeStorage := f.readMetric(t, 0, metric), f.pauseStorageNodes(t)
 	job.killProcess()
-	time.Sleep(blockedCallDuration) // The exit waits only 250 ms for this announcement.
-	offset := statPath(t, b).Size
+	offset := readSizeWithoutDelayedBytes(t, b)
 	output := openFile(t, b, os.O_WRONLY|os.O_APPEND)
 	resumeStorage()
 	waitUntil(t, "the delayed save has ended", func() bool {
@@ -92,7 +103,7 @@ func testAppenderThatMissedADelayedRewriteDropsIt(t *testing.T, f fixture) {
 func testAppenderThatMissedTheDelayedBytesDropsThem(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	resumeStorage := killAppenderDuringOutage(t, f)
-	require.Zero(t, statPath(t, b).Size)
+	require.Zero(t, readSizeWithoutDelayedBytes(t, b))
 	output := openFile(t, b, os.O_WRONLY|os.O_APPEND)
 	resumeStorage()
 	require.Empty(t, loadFile(t, a)) // This open waits for the delayed save.
@@ -106,7 +117,7 @@ func testStatWaitsForASecondDelayedAppend(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	openFile(t, b, os.O_WRONLY|os.O_CREATE) // It keeps that mount's state of the file.
 	resumeStorage := killAppenderDuringOutage(t, f)
-	require.Zero(t, statPath(t, b).Size)
+	require.Zero(t, readSizeWithoutDelayedBytes(t, b))
 	resumeStorage()
 	require.Equal(t, t.Name(), loadFile(t, a))
 	job := startSteppedProgram(t, f.a, `
@@ -147,10 +158,34 @@ func testKillDuringAChangeOfLeaderAnnouncesTheAppend(t *testing.T, f fixture) {
 	require.EqualValues(t, len(t.Name()), statFile(t, openFile(t, f.b+"/file", os.O_WRONLY|os.O_APPEND)).Size)
 }
 
-func testDelayedBytesLandBetweenStatAndOpen(t *testing.T, f fixture) {
+func testStatOutlastsALongOutage(t *testing.T, f fixture) {
+	time.AfterFunc(longOutageDuration, killAppenderDuringOutage(t, f))
+	require.EqualValues(t, len(t.Name()), statPath(t, f.b+"/file").Size)
+}
+
+func testStatCountsADelayedRewrite(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
+	for _, path := range []string{b, a} {
+		saveFile(t, a, "the previous version")
+		reader := openFile(t, path, os.O_RDONLY)
+		job := startSteppedProgram(t, f.a, `
+os.write(os.open("file", os.O_WRONLY | os.O_TRUNC), os.urandom(100))
+send_line("written")
+signal.pause()`)
+		job.requireLine("written")
+		resumeStorage := f.pauseStorageNodes(t)
+		job.killProcess()
+		require.EqualValues(t, len("the previous version"), statFile(t, reader).Size)
+		time.AfterFunc(longOutageDuration, resumeStorage)
+		require.EqualValues(t, 100, statPath(t, path).Size, path)
+	}
+}
+
+func testDelayedBytesLandBetweenFstatAndOpen(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	earlier := openFile(t, b, os.O_RDONLY|os.O_CREATE)
 	resumeStorage := killAppenderDuringOutage(t, f)
-	offset := statPath(t, b).Size
+	offset := statFile(t, earlier).Size
 	resumeStorage()
 	loadFile(t, a)
 	appendToFile(t, b, t.Name()[offset:])
@@ -185,9 +220,20 @@ func TestLookupsOutlastTheAnnouncementOfAPausedMount(t *testing.T) {
 	runWhilePaused(t, f, 0, func() {
 		requireSuccessWithinRestartTimeout(t, func() (err error) {
 			for count := 0; count < 10 && err == nil; count++ {
-				_, err = os.Stat(f.b + "/file")
+				err = unix.Access(f.b+"/file", unix.F_OK)
 			}
 			return err
 		})
 	})
+}
+
+func TestStatOfADelayedAppendTimesOut(t *testing.T) {
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{
+		StorageCount: 3, MountCount: 2,
+		Configure: func(_ localcluster.Node, file *config.File) { file.Client.Timeout.Duration = longOutageDuration },
+	}))
+	killAppenderDuringOutage(t, f)
+	_, err := os.Stat(f.b + "/file")
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NoError(t, os.Remove(f.b+"/file"))
 }

@@ -2,10 +2,12 @@ package fuse
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -41,6 +43,9 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 			return err
 		})
 	default:
+		if err = n.waitForDelayedSize(ctx, thread); err != nil {
+			break
+		}
 		attributes, err = n.view.Stat(ctx, thread)
 		fs.recordSambaStat(thread, n, attributes.State)
 	}
@@ -48,6 +53,22 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		fs.fillAttributeReply(n, threadID(input.Pid), attributes, input.Flags()&fuse.FUSE_GETATTR_FH == 0, out)
 	}
 	return fs.toStatus(err)
+}
+
+// waitForDelayedSize keeps a stat by name from reporting a size that the save of a killed process is about to change.
+func (n *kernelNode) waitForDelayedSize(ctx context.Context, thread threadID) error {
+	if !n.inode.file.MayHaveDelayedSize() {
+		return nil
+	}
+	call := systemcall.Wait(int(thread))
+	if !call.IsStatByPath() && (call != systemcall.Call{} || n.view.HasHandles()) {
+		return nil
+	}
+	hasWaited, err := n.inode.file.WaitForDelayedSize(ctx)
+	if err == nil && hasWaited && call.IsStatByPath() && n.view.HasHandles() {
+		return syscall.ESTALE // Those handles may keep n at the old version, so the kernel must repeat the lookup.
+	}
+	return err
 }
 
 // getAttributes returns the inode's newest attributes with the size and mtime

@@ -96,7 +96,8 @@ func (v *View) findLargestCopyLocked() *workingCopy {
 func (v *View) getContentAttributesLocked() Attributes {
 	current := v.getCurrentContentLocked()
 	attributes := Attributes{Attributes: current.attributes}
-	attributes.IsCacheable = v.content.preview == nil && len(v.handles) == 0 && v.kind == SharedView
+	attributes.IsCacheable = v.content.preview == nil && len(v.handles) == 0 && v.kind == SharedView &&
+		!v.file.mayHaveDelayedSizeLocked()
 	if !current.equals(v.content) {
 		attributes.Attributes = mergeAttributes(v.file.newest.Attributes, v.content.attributes)
 	}
@@ -122,6 +123,11 @@ func (v *View) Stat(ctx context.Context, thread procfs.ThreadID) (attributes Att
 	defer v.file.mu.Unlock()
 	v.admitSizeLocked(int64(attributes.Size), attributes.Size == v.getAttributesLocked().Size)
 	return attributes, nil
+}
+
+// HasHandles reports whether a Stat of v may be an fstat.
+func (v *View) HasHandles() bool {
+	return evaluate(v.file, func() bool { return len(v.handles) > 0 })
 }
 
 // findStatHandle is FindHandle for an fstat. It guesses only if all handles have the same bytes, or if the

@@ -3,9 +3,12 @@ package openfile
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -15,10 +18,11 @@ import (
 // calls against that save:
 //
 //   - A lookup waits for it, until pendingSaveTimeout after the kill.
+//   - A stat by name waits for up to client.timeout, and then fails. Unlike a lookup, it blocks no directory.
 //   - An open without O_TRUNC waits for up to client.timeout.
 //   - An open with O_APPEND drops it instead of waiting if the mount has already reported the size without those bytes.
 //
-// Only the last two rules apply to another orphaned change of the size, and only to opens with O_APPEND.
+// Any other orphaned change of the size counts as an append here.
 //
 // The announcement ends with any other writer's save, after which no job can resume at the old size. If it ends
 // with its session instead, the appends are dropped.
@@ -44,9 +48,8 @@ func (w *workingCopy) mayBeResumedLocked() bool {
 		w.lockSession == 0 && w.file.role == roleNone && !w.hasMappedStoresLocked()
 }
 
-// announceDelayedAppend announces such an orphaned save until done is closed. isAppend is set if it has only appends.
-// ready is that of holdLock.
-func (f *File) announceDelayedAppend(done <-chan struct{}, isAppend bool) (ready <-chan struct{}) {
+// announceDelayedAppend announces such an orphaned save until done is closed. ready is that of holdLock.
+func (f *File) announceDelayedAppend(done <-chan struct{}) (ready <-chan struct{}) {
 	f.mu.Lock()
 	f.delayedAppend.announcementCount++
 	f.mu.Unlock()
@@ -64,9 +67,6 @@ func (f *File) announceDelayedAppend(done <-chan struct{}, isAppend bool) (ready
 	endAtRemoteSave := func() {
 		defer endAnnouncement()
 		f.waitForRemoteSave(ctx, evaluate(f, f.getNewestIDLocked))
-	}
-	if !isAppend {
-		return f.holdLock(ctx, namespacepb.LockClass_LOCK_CLASS_MAPPING, expiredSavePid, endAtRemoteSave)
 	}
 	return f.holdLock(ctx, namespacepb.LockClass_LOCK_CLASS_SAVE, delayedAppendPid, func() {
 		go endAtRemoteSave()
@@ -100,11 +100,50 @@ func (f *File) recordReportedSizeLocked() {
 	f.delayedAppend.isSizeReported = f.pendingSaveState != nil
 }
 
+func (f *File) mayHaveRemoteSaveLocked() bool {
+	return f.pendingSaveState != nil && f.delayedAppend.announcementCount == 0
+}
+
+// hasDelayedRewriteLocked reports whether this mount has announced a save whose size its own stat omits.
+func (f *File) hasDelayedRewriteLocked() bool {
+	return f.delayedAppend.announcementCount > 0 && slices.ContainsFunc(f.copies, func(w *workingCopy) bool {
+		return w.isOrphanedLocked() && w.mayBeResumedLocked() && w.hasCurrentChangesLocked() &&
+			w.status.HasPositionalChange && !w.isPreviewedLocked()
+	})
+}
+
+func (f *File) mayHaveDelayedSizeLocked() bool {
+	return f.mayHaveRemoteSaveLocked() || f.hasDelayedRewriteLocked()
+}
+
+// MayHaveDelayedSize reports whether a stat by name must call WaitForDelayedSize.
+func (f *File) MayHaveDelayedSize() bool { return evaluate(f, f.mayHaveDelayedSizeLocked) }
+
+// WaitForDelayedSize waits until no announced save can change the size. It fails with EIO after client.timeout.
+func (f *File) WaitForDelayedSize(ctx context.Context) (hasWaited bool, _ error) {
+	for wait := time.Duration(0); ctx.Err() == nil; wait = pendingSaveLongPoll {
+		switch {
+		case evaluate(f, f.hasDelayedRewriteLocked):
+			ctxtime.Sleep(ctx, min(wait, CloseDelay))
+		case !evaluate(f, f.mayHaveRemoteSaveLocked):
+			return wait > 0, nil
+		default:
+			if pid, err := f.probeSaveLocks(ctx, wait); err != nil || pid != delayedAppendPid {
+				return wait > 0, err
+			}
+		}
+		if time.Since(evaluate(f, f.startAppendWaitLocked)) > f.table.client.Timeout {
+			return true, fmt.Errorf("stat of inode %d: the changes of a killed process were not saved within "+
+				"client.timeout: %w", f.number, syscall.EIO)
+		}
+	}
+	return false, ctx.Err()
+}
+
 // orderOpenAfterDelayedAppend waits for another mount's announced append before an open with flags, or drops it. It
 // reports whether it has found a newer version.
 func (f *File) orderOpenAfterDelayedAppend(ctx context.Context, flags int) (hasNewerVersion bool, _ error) {
-	mayHaveRemoteSave := func() bool { return f.pendingSaveState != nil && f.delayedAppend.announcementCount == 0 }
-	if f.table.cache == nil || flags&syscall.O_TRUNC != 0 || !evaluate(f, mayHaveRemoteSave) {
+	if f.table.cache == nil || flags&syscall.O_TRUNC != 0 || !evaluate(f, f.mayHaveRemoteSaveLocked) {
 		return false, nil
 	}
 	knownID := evaluate(f, f.getNewestIDLocked)

@@ -92,15 +92,13 @@ func (f *File) runDetached(ctx context.Context, copies []*workingCopy, work func
 	var announcements []<-chan struct{}
 	for _, w := range copies {
 		w.file.mu.Lock()
-		isAppend, needsAnnouncement := w.hasOnlyAppendsLocked(), w.mayBeResumedLocked() && !w.isOrphanedLocked()
+		needsAnnouncement := w.mayBeResumedLocked() && !w.isOrphanedLocked()
 		w.markOrphanedLocked()
 		w.orphan.hasKilledCaller = true
 		hasUnsavedChanges = hasUnsavedChanges || w.status.Dirty
 		w.file.mu.Unlock()
 		if needsAnnouncement {
-			announcements = append(announcements, w.file.announceDelayedAppend(done, isAppend))
-		}
-		if isAppend {
+			announcements = append(announcements, w.file.announceDelayedAppend(done))
 			exitDelay = pendingSaveTimeout // It covers a change of leader.
 		}
 	}

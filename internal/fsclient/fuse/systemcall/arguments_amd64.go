@@ -6,6 +6,7 @@ import "golang.org/x/sys/unix"
 func init() {
 	openPathIndexes[unix.SYS_OPEN] = 0
 	linkCalls[unix.SYS_LINK] = true
+	pathStatCalls[unix.SYS_STAT], pathStatCalls[unix.SYS_LSTAT] = true, true
 	renamePathIndexes[unix.SYS_RENAME] = [2]int{0, 1}
 	for _, number := range []uint64{
 		unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_ACCESS, unix.SYS_UNLINK, unix.SYS_MKDIR, unix.SYS_RMDIR,

@@ -16,3 +16,12 @@ func (c Call) GetStatDescriptor() (descriptor int, isStat bool) {
 		c.number == unix.SYS_STATX && c.registers[2]&unix.AT_EMPTY_PATH != 0
 	return int(int32(c.registers[0])), isStat
 }
+
+// pathStatCalls is the set of the variants of stat that take a path.
+var pathStatCalls = map[uint64]bool{unix.SYS_NEWFSTATAT: true, unix.SYS_STATX: true}
+
+// IsStatByPath reports whether the call is a stat other than an fstat.
+func (c Call) IsStatByPath() bool {
+	_, hasDescriptor := c.GetStatDescriptor()
+	return pathStatCalls[c.number] && !hasDescriptor
+}
