@@ -4,6 +4,6 @@
 - **Cause:** only delayed appends were announced, as [record-1](record-1-delayed-append.md) describes.
 - **Fix:** every orphaned change of the size is, unless it is locked or mapped. Only `O_APPEND` opens wait for it or drop it, because
   any other writer's save replaces it as a whole.
-- **Remains:** what remains of record-1, but already in outages of over 250 ms. A longer wait would delay the exit of every killed writer.
-- **Cost:** 250 ms for each lookup of that file on another mount. The save is dropped if its session expires.
+- **Later:** [resumes-4](resumes-4-slow-upload-before-resume.md) gave these saves all the waits of appends. Only the rest of record-1 remains.
+- **Cost:** the save is dropped if its session expires.
 - **Test:** `TestResumedJob/AppenderThatMissedADelayedRewriteDropsIt`.

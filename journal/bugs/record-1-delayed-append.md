@@ -10,8 +10,9 @@
   lookups wait for it until 5 s after the kill, and their opens without `O_TRUNC` for `client.timeout`. If a mount has reported the size
   without the bytes, as to the `stat` of `wget -c`, an `O_APPEND` open there saves the file unchanged, which drops them.
   They are also dropped if their session has expired, which ends or prevents the announcement.
-- **Remains.** A cut from the metadata nodes of over 5 s that the session survives. And after 5 s of a storage outage, the
-  bytes can land between a job's `stat` and its open.
+- **Remains.** A cut from the metadata nodes of over 5 s that the session survives. And an `fstat` does not wait, because that would
+  block `tail -f` and living appenders. A `stat` by name does since [resumes-4](resumes-4-slow-upload-before-resume.md), unless the file is open
+  on a mount that cannot inspect the call.
 - **Rejected** by reasoning. Dropping the append after any newer version would lose a killed process's lines of a shared log. So would
   dropping it at every `stat`. An unbounded wait of lookups would block `ls` and `rm` everywhere while one mount is cut from storage.
 - **Cost.** Two fields in format 3. An append after an unseen rewrite needs a second commit. The waits above. Without metadata nodes,
