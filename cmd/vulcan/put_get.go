@@ -47,7 +47,8 @@ func putPathsOrStdin(
 	if len(sources) == 1 && sources[0] == "-" {
 		umask := syscall.Umask(0o077)
 		syscall.Umask(umask)
-		return transfer.PutStream(ctx, cluster, os.Stdin, destination, 0o644&^os.FileMode(umask))
+		return transfer.PutStream(ctx, cluster, newPipelineReader(ctx, os.Stdin),
+			destination, 0o644&^os.FileMode(umask))
 	}
 	return transfer.Put(ctx, cluster, sources, destination, options)
 }

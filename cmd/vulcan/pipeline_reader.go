@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// signalDeliveryTimeout bounds the wait for a signal that a thread keeps blocked.
+const signalDeliveryTimeout = time.Second
+
+// pipelineReader reports no io.EOF if the signal that ended the producer has reached this process too.
+// The runtime cancels ctx only later, when the incomplete input would already be saved.
+type pipelineReader struct {
+	ctx     context.Context
+	source  io.Reader
+	signals chan os.Signal
+}
+
+// newPipelineReader requires that SIGINT and SIGTERM cancel ctx.
+func newPipelineReader(ctx context.Context, source io.Reader) pipelineReader {
+	reader := pipelineReader{ctx, source, make(chan os.Signal, 1)}
+	signal.Notify(reader.signals, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, func() { signal.Stop(reader.signals) }) // A second signal must end the process.
+	return reader
+}
+
+func (r pipelineReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.source.Read(buffer)
+	if !errors.Is(err, io.EOF) {
+		return byteCount, err
+	}
+	// A signal is briefly neither pending nor blocked, so one check is not sufficient.
+	for deadline, idleCount := time.Now().Add(signalDeliveryTimeout), 0; idleCount < 2 && time.Now().Before(deadline); {
+		time.Sleep(5 * time.Millisecond)
+		if idleCount++; isSignalInDelivery() {
+			idleCount = 0
+		}
+	}
+	signal.Stop(r.signals) // This waits for the signals whose handlers have run.
+	if len(r.signals) == 0 {
+		return byteCount, err
+	}
+	<-r.ctx.Done()
+	return byteCount, context.Cause(r.ctx)
+}
+
+// isSignalInDelivery reports whether SIGINT or SIGTERM is pending, or is blocked, as it is during any handler.
+func isSignalInDelivery() bool {
+	const signalMask = 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGTERM-1)
+	paths, _ := filepath.Glob("/proc/self/task/*/status")
+	for _, path := range paths {
+		status, _ := os.ReadFile(path) // The thread may have exited.
+		for line := range strings.Lines(string(status)) {
+			if name, value, _ := strings.Cut(line, ":"); name == "ShdPnd" || name == "SigBlk" {
+				if mask, _ := strconv.ParseUint(strings.TrimSpace(value), 16, 64); mask&signalMask != 0 {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
