@@ -2,9 +2,11 @@ package blockstore
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
 
 // The index must write before the store can start or free any space. The reserve file keeps
@@ -35,6 +37,25 @@ func (store *Store) restoreReserveFile() {
 	}
 	if store.hasReserveFile = err == nil || errors.Is(err, errors.ErrUnsupported); !store.hasReserveFile {
 		store.options.Logger.Warn("cannot allocate the reserve file", "error", err)
+	}
+}
+
+// releaseExpendableFiles frees a few pages for the index to open on a full disk without a reserve file,
+// as release 0.4.0 leaves it. The index must be closed, and its open reports any lack of space.
+func (store *Store) releaseExpendableFiles() {
+	fs, indexPath := store.options.FS, store.getIndexPath()
+	_, reserveErr := fs.Stat(store.getReservePath())
+	if _, freeBytes, err := measureDisk(store.options); reserveErr == nil || err != nil || freeBytes >= 16*pageSize {
+		return
+	}
+	_ = fs.Remove(fs.PathJoin(store.options.Directory, probeFileName))
+	currentManifest, _ := atomicfs.ReadMarker(fs, indexPath, "manifest")
+	names, _ := fs.List(indexPath)
+	for _, name := range names {
+		isObsoleteManifest := strings.HasPrefix(name, "MANIFEST-") && currentManifest != "" && name != currentManifest
+		if isObsoleteManifest || strings.HasPrefix(name, "OPTIONS-") { // Pebble writes its options at each open.
+			_ = fs.Remove(fs.PathJoin(indexPath, name))
+		}
 	}
 }
 

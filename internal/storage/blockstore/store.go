@@ -160,6 +160,7 @@ func (store *Store) openDirectory() (err error) {
 	if store.writeBuffers, err = mapWriteBuffers(); err != nil {
 		return errors.Join(err, store.lock.Close())
 	}
+	store.releaseExpendableFiles()
 	if err := store.load(); err != nil {
 		return errors.Join(err, store.writeBuffers.unmap(), store.lock.Close())
 	}
