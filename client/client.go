@@ -27,6 +27,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/incarnation"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
@@ -92,6 +93,11 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	endpoint, err := file.NewEndpoint()
 	if err != nil {
 		return nil, err
+	}
+	selector := incarnation.Selector{Endpoint: endpoint, Addresses: file.MetaAddresses, Logger: options.Logger}
+	if err := selector.BindCommand(ctx); err != nil {
+		endpoint.Close()
+		return nil, convertError(err)
 	}
 	coreOptions := fsclient.NewOptions(file, endpoint)
 	coreOptions.Logger, coreOptions.Registerer = options.Logger, options.Registerer

@@ -62,7 +62,7 @@ the cluster keeps the backup's blocks until 'vulcan backup release'.`,
 			if err != nil {
 				return err
 			}
-			return options.useControlClient(func(client *controlclient.Client) error {
+			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				var summary backupfile.Summary
 				bar := newProgressBar("Writing", -1, progressbar.OptionShowBytes(true))
 				isCreated := false
@@ -96,7 +96,7 @@ func newBackupListCommand(options *globalOptions) *cobra.Command {
 		Example: "  vulcan backup list",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return options.useControlClient(func(client *controlclient.Client) error {
+			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				summaries, err := backupfile.List(command.Context(), client)
 				if err != nil {
 					return err
@@ -127,7 +127,7 @@ func newBackupReleaseCommand(options *globalOptions) *cobra.Command {
 			"    xargs -rn1 vulcan backup release",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return options.useControlClient(func(client *controlclient.Client) error {
+			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				if err := backupfile.Release(command.Context(), client, arguments[0]); err != nil {
 					return err
 				}
@@ -179,7 +179,7 @@ backup is lost, and its blocks are collected as garbage.`,
 		Example: "  vulcan backup restore /srv/backups/vulcan-2027-01-07.backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return options.useControlClient(func(client *controlclient.Client) error {
+			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				summary, err := readBackupFile(arguments[0], func(input io.Reader) (backupfile.Summary, error) {
 					return backupfile.Restore(command.Context(), client, input)
 				})

@@ -51,7 +51,7 @@ Several machines share a run if each gets the same options, --seed and
 			if global.configPath == "" {
 				return runBench(command.Context(), global, arguments[0], options, showCalls)
 			}
-			return global.useControlClient(func(client *controlclient.Client) error {
+			return global.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				options.Storage = &bench.StorageObserver{Control: client}
 				if command.Flags().Changed("retention") {
 					options.Storage.Retention = &retention

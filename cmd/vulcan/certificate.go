@@ -66,7 +66,7 @@ has never seen is an error, unless --force is given.`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ctx, name := command.Context(), arguments[0]
-			return options.useControlClient(func(client *controlclient.Client) error {
+			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				status, err := controlclient.Call(ctx, client, controlpb.GetStatus, &controlpb.GetStatusRequest{})
 				if err == nil {
 					request := &controlpb.RevokeNameRequest{Name: name, MustBeKnown: !isForced, IsDryRun: !isConfirmed}

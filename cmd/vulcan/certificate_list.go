@@ -34,7 +34,7 @@ the expiry of its newest certificate and the token with which it joined.`,
 		Example: "  vulcan certificate list --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return options.useControlClient(func(control *controlclient.Client) error {
+			return options.useControlClient(command.Context(), func(control *controlclient.Client) error {
 				rows, err := listCertificates(command.Context(), control)
 				if err != nil {
 					return err

@@ -10,6 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/incarnation"
 )
 
 // clientCommand is the body of a command that works on the cluster's files.
@@ -38,7 +39,7 @@ func (o *globalOptions) withClient(run clientCommand) func(*cobra.Command, []str
 const adminTimeout = 15 * time.Second
 
 // useControlClient calls run with a client of the configured cluster's control group.
-func (o *globalOptions) useControlClient(run func(*controlclient.Client) error) error {
+func (o *globalOptions) useControlClient(ctx context.Context, run func(*controlclient.Client) error) error {
 	file, err := o.loadConfig()
 	if err != nil {
 		return err
@@ -48,6 +49,10 @@ func (o *globalOptions) useControlClient(run func(*controlclient.Client) error) 
 		return err
 	}
 	defer endpoint.Close()
+	selector := incarnation.Selector{Endpoint: endpoint, Addresses: file.MetaAddresses}
+	if err := selector.BindCommand(ctx); err != nil {
+		return err
+	}
 	return run(controlclient.New(controlclient.Options{
 		MetaAddresses: file.MetaAddresses, Endpoint: endpoint,
 		Timeout: cmp.Or(file.Client.Timeout.Duration, adminTimeout),

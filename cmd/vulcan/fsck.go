@@ -23,7 +23,7 @@ damaged, and 10 otherwise; the output then names the damaged paths.`,
 		Example: "  vulcan fsck\n  vulcan fsck --quick --json | jq -r '.problems[].path'",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return options.useControlClient(func(client *controlclient.Client) error {
+			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				bar := newProgressBar("Checking inodes", -1)
 				checkOptions.ReportProgress = func(inodeCount uint64) { _ = bar.Set64(int64(inodeCount)) }
 				report, err := fsck.Check(command.Context(), client, checkOptions)

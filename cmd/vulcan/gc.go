@@ -30,7 +30,7 @@ Replaced and deleted versions that are younger than the retention are kept, for
 			if command.Flags().Changed("retention") {
 				override = &retention
 			}
-			return options.useControlClient(func(client *controlclient.Client) error {
+			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				bar := newProgressBar("Collecting", -1)
 				result, err := client.CollectGarbage(command.Context(), override,
 					func(progress controlclient.Collection) {

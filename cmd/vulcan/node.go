@@ -28,7 +28,7 @@ func newNodeListCommand(options *globalOptions) *cobra.Command {
 		Example: "  vulcan node list --json | jq -r '.[] | select(.up | not) | .name'",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return options.useControlClient(func(client *controlclient.Client) error {
+			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				status, err := client.GetStatus(command.Context())
 				if err != nil {
 					return err
@@ -144,7 +144,7 @@ func newNodeRemoveCommand(options *globalOptions) *cobra.Command {
 func changeNodeState(
 	ctx context.Context, options *globalOptions, request *controlpb.SetNodeStateRequest, waitUntilDrained bool,
 ) error {
-	return options.useControlClient(func(client *controlclient.Client) error {
+	return options.useControlClient(ctx, func(client *controlclient.Client) error {
 		if _, err := controlclient.Call(ctx, client, controlpb.SetNodeState, request); err != nil {
 			return err
 		}

@@ -22,7 +22,7 @@ func newNodeDeclareLostCommand(options *globalOptions) *cobra.Command {
 		Example: "  vulcan node declare-lost meta0\n  vulcan node declare-lost 10.0.0.2:7400 10.0.0.3:7400",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return options.useControlClient(func(client *controlclient.Client) error {
+			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				groups, err := client.DeclareLost(command.Context(), arguments)
 				if err != nil {
 					return err

@@ -27,7 +27,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 		Example: "  vulcan status\n  vulcan status --wait 10m   # between the restarts of a rolling upgrade",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return options.useControlClient(func(client *controlclient.Client) error {
+			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				status, err := client.WaitUntilHealthy(command.Context(), wait)
 				if fserr.Is(err, fserr.Unavailable) {
 					if waits := client.ListReplicaWaits(command.Context()); len(waits) > 0 {

@@ -102,7 +102,7 @@ func resolveProjects(ctx context.Context, options *globalOptions, paths []string
 func fetchBootstrapID(ctx context.Context, options *globalOptions) (bootstrapID string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, tokenRecordTimeout)
 	defer cancel()
-	err = options.useControlClient(func(control *controlclient.Client) error {
+	err = options.useControlClient(ctx, func(control *controlclient.Client) error {
 		clusterMap, err := control.RefreshMap(ctx)
 		if err == nil {
 			bootstrapID = clusterMap.Record().GetBootstrapID()
@@ -120,7 +120,7 @@ func recordToken(ctx context.Context, options *globalOptions, token *enrollment.
 	request := &controlpb.RecordNamesRequest{
 		Certificates: []*controlpb.CertificateRecord{controlpb.NewCertificateRecord(info)},
 	}
-	return options.useControlClient(func(control *controlclient.Client) error {
+	return options.useControlClient(ctx, func(control *controlclient.Client) error {
 		_, err := controlclient.Call(ctx, control, controlpb.RecordNames, request)
 		return err
 	})

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
+	"github.com/vulcan-fs/vulcan/internal/cluster/incarnation"
 	"github.com/vulcan-fs/vulcan/internal/meta"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -22,19 +22,15 @@ import (
 // commands with those credentials. A metadata node stops if one of its peers serves later metadata
 // to most of its storage nodes.
 
-const (
-	incarnationProbeInterval = 2 * time.Second
-	incarnationProbeTimeout  = 10 * time.Second
-	// headerListTimeout is how long an unresponsive minority of the metadata nodes delays the start of a process.
-	headerListTimeout = time.Second
-)
+const incarnationProbeInterval = 2 * time.Second
 
-// bindToCurrentIncarnation binds the endpoint to the metadata that selectHeader returns, and waits for that
+// bindToCurrentIncarnation binds the endpoint to the metadata that SelectHeader returns, and waits for that
 // until waitCtx ends. It then records the incarnation that the process uses, unless ctx ends first.
 func (p *process) bindToCurrentIncarnation(ctx, waitCtx context.Context) error {
 	p.setIncarnationFileMode()
-	header, err := p.selectHeader(waitCtx)
-	for ; err != nil; header, err = p.selectHeader(waitCtx) {
+	selector := incarnation.Selector{Endpoint: p.endpoint, Addresses: p.file.MetaAddresses, Logger: p.logger}
+	header, err := selector.SelectHeader(waitCtx)
+	for ; err != nil; header, err = selector.SelectHeader(waitCtx) {
 		p.logger.Warn("cannot select the metadata", "error", err)
 		if !ctxtime.Sleep(waitCtx, incarnationProbeInterval) {
 			return errors.Join(waitCtx.Err(), err)
@@ -82,9 +78,10 @@ func (p *process) waitForReplacement(ctx context.Context, node *meta.Node) error
 		unbound.AddRevokedNames(p.endpoint.ListRevokedNames())
 		isReplacement := func(header *controlpb.ClusterMap) bool { return header.DescribeIncarnation().Replaces(own) }
 		// Unreachable peers are normal here.
-		headers, _ := listHeaders(ctx, unbound, peers, isReplacement)
+		headers, _ := incarnation.ListHeaders(ctx, unbound, peers, incarnation.MinorityTimeout, isReplacement)
+		selector := incarnation.Selector{Endpoint: p.endpoint, Addresses: peers, Logger: p.logger}
 		if index := slices.IndexFunc(headers, func(header *controlpb.ClusterMap) bool {
-			return isReplacement(header) && p.hasLostStorageNodes(ctx, peers, storageAddresses, header)
+			return isReplacement(header) && selector.HasLostStorageNodes(ctx, storageAddresses, header)
 		}); index >= 0 {
 			return fmt.Errorf("%w on a peer of this node; move this node's data directory aside and update "+
 				"its meta_addresses, or stop the restored nodes to return to this metadata",
@@ -94,37 +91,4 @@ func (p *process) waitForReplacement(ctx context.Context, node *meta.Node) error
 			return nil
 		}
 	}
-}
-
-// listHeaders returns one map header for each incarnation at addresses, and the errors of the nodes that did
-// not answer. It waits for incarnationProbeTimeout, or for headerListTimeout after isSufficient has
-// returned true. The calls of isSufficient, one for each answer, do not overlap.
-func listHeaders(
-	ctx context.Context, endpoint *rpc.Endpoint, addresses []string, isSufficient func(*controlpb.ClusterMap) bool,
-) (headers []*controlpb.ClusterMap, failures error) {
-	ctx, cancel := context.WithTimeout(ctx, incarnationProbeTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	var mu sync.Mutex
-	isListed := make(map[rpc.Incarnation]bool)
-	for _, address := range addresses {
-		calls.Go(func() {
-			request := &controlpb.GetMapRequest{IsHeaderOnly: true}
-			response, err := controlpb.GetMap.Call(ctx, endpoint.Pool, address, request)
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
-				return
-			}
-			if incarnation := response.Map.DescribeIncarnation(); !isListed[incarnation] {
-				headers, isListed[incarnation] = append(headers, response.Map), true
-			}
-			if isSufficient(response.Map) {
-				time.AfterFunc(headerListTimeout, cancel)
-			}
-		})
-	}
-	calls.Wait()
-	return headers, failures
 }

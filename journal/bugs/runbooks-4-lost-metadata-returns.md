@@ -13,8 +13,11 @@
   looks like a restore followed by the lost one, so each drill would lock that administrator out.
 - **Cost:** A field of format 3. In a restored cluster, a storage node opens its disks only once a metadata node answers.
 - **Limit:** A process without a record that reaches only lost nodes cannot recognize them
-  (`TestCommandIgnoresLostMetadataWhileTheRestoredIsDown`, an expected failure). A command without a record that reaches both takes the
-  first answer; it could select as a mount does, which has not been tried. The runbook therefore replaces their addresses in `meta_addresses`.
+  (`TestCommandIgnoresLostMetadataWhileTheRestoredIsDown`, an expected failure). It receives the same messages as without any restore.
+  The runbook therefore replaces their addresses in `meta_addresses`.
 - **Found by a model that tested the check in commands:** Under umask 077, other users could not read the record, so their commands
-  failed. Its mode is now set explicitly. `status` and `node list` fetch no map, so they still describe the lost cluster (an expected failure).
-- **Tests:** `TestLostMetadataNodeThatReturnsAfterARestoreIsNotUsed`, `TestLostMetadataNodeStopsBesideItsRestoredPeer`.
+  failed. Its mode is now set explicitly.
+- **Second fix:** `status` and `node list` fetched no map, so they ignored the record, and a command that reached two restores took the first answer.
+  All commands and Go programs now compare them as a mount does. That costs a connection to each address, and 250 ms while one is unresponsive, or at most 2 s.
+- **Tests:** `TestLostMetadataNodeThatReturnsAfterARestoreIsNotUsed`, `TestLostMetadataNodeStopsBesideItsRestoredPeer`,
+  `TestCommandBesideARestoreDrillUsesTheWorkingCluster`.

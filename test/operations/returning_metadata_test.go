@@ -58,8 +58,11 @@ func TestLostMetadataNodeThatReturnsAfterARestoreIsNotUsed(t *testing.T) {
 	require.EqualValues(t, 0o644, info.Mode(), "every user of the credentials must be able to read the record")
 	result := f.RunCommand("ls", "/", "--config", f.GetConfigPath(mount))
 	require.Contains(t, result.Stderr, "was replaced by the restore")
-	knownbug.ExpectIntermittentFailure(t, "runbooks-4",
-		f.RunCommand("node", "list", "--config", f.GetConfigPath(mount)).ExitCode == 0, "a command lists lost nodes")
+	for _, command := range [][]string{{"node", "list"}, {"status"}} {
+		result = f.RunCommand(append(command, "--config", f.GetConfigPath(mount))...)
+		require.Contains(t, result.Stderr, "was replaced by the restore")
+		require.NotZero(t, result.ExitCode)
+	}
 	replaceDirectory(".lost", ".restored")
 	f.StartStoppedNodes()
 	contents, err := os.ReadFile(path)
@@ -171,6 +174,25 @@ func TestRestoreDrillAtAMemberAddressDoesNotStopTheCluster(t *testing.T) {
 	require.NoError(t, f.KillNodes(f.getNode("meta2")))
 	f.waitUntil("a storage node is up", func() bool { return f.listNodes()["storage0"].Up })
 	f.requireFiles("/later", 5)
+}
+
+func TestCommandBesideARestoreDrillUsesTheWorkingCluster(t *testing.T) {
+	f := startFixture(t, 3)
+	backupPath, _ := f.createBackup()
+	writeFiles(t, f.Connect(t), "/data", 1)
+	nodes := f.ListNodes(localcluster.RoleMeta)
+	require.NoError(t, f.KillNodes(nodes[:2]))
+	f.restoreOnLastNode(backupPath)
+	f.startNodes(nodes[:2])
+	f.setAdminAddress(nodes[0])
+	f.restartStorageNodesInTurn()
+	f.editConfig(f.GetAdminConfigPath(), func(file *config.File) {
+		file.MetaAddresses = []string{nodes[2].Address, nodes[0].Address, nodes[1].Address}
+	})
+	for range 10 {
+		require.Equal(t, "/data/0\n", f.RunCommand("ls", "/data").Stdout)
+		require.Contains(t, f.listNodes(), "meta0")
+	}
 }
 
 // meta3 has no replica of the control group, so it gets its first map from another node.

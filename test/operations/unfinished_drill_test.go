@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
@@ -62,5 +61,5 @@ func TestStorageNodeBesideAnUnfinishedDrillWaitsForPausedMetadataNodes(t *testin
 		return isRefused || strings.Contains(string(log), "serve different restores") ||
 			f.countRegistrations(storage[0]) > registrationCount
 	})
-	knownbug.ExpectIntermittentFailure(t, "replicas-5", isRefused, "the storage node binds to the drill and exits")
+	require.False(t, isRefused, "the storage node binds to the drill and exits")
 }
