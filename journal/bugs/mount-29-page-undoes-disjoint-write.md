@@ -31,4 +31,8 @@ promises to A too. Record locks state the ranges, and merge exactly.
 | Dirty bits, `userfaultfd` | They too have the granularity of a page |
 | Fail the later save | It also fails B, whose save must win (`TestMappedMerges/StoreOfUnchangedValuesMixesNoVersions`). After `munmap` no call reports the error |
 
+**Review** by another model, against Linux 6.12.124: the argument has no gap. A comparison of the page with the bytes that were served
+is the failed attempt: for both programs it finds only the last byte. `fuse_page_mkwrite` calls `file_update_time`, but that has no
+offset, and `S_NOCMTIME` disables it. A writeback just before the other write cannot order the stores that follow it.
+
 **Test.** `TestMappedMerges/StoreMergesWithAWriteToItsPage`, which is expected to fail.

@@ -10,3 +10,5 @@
 - **Failed attempt, undone:** saved stores were dropped when any `O_RDWR` open that could have made them closed, on the guess that the merges then equal the two writers in sequence. Disjoint workers lost nothing in 20 runs. But an independent model that tested it saved a mix in 10 of 10 (stores-2): the mapping stores to page 0, another writer saves pages 0 and 2, and the mapping saves page 1 and then page 2. Refusing that last save would miss the same overlap within a page. `TestWritersOfOneMount/MappedRewriteStaysWholeAfterAnotherOpenCloses` has the case.
 - **How easily it shows:** unlocked writers of disjoint pages that alternate between stores and `O_WRONLY` opens lost updates in 6 of 6 files, and in 0 of 8 if none returned to a page of its ended mapping.
 - **Prototype, not shipped:** a save fails with `EIO` if its only overlap with other writers is stores that an ended mapping may have made. No update was lost in 32 files, and 31 stopped on that error. In the other, `pread` returned old bytes after the same process's store and `fsync` (pread-after-own-store). It also fails a rewriter whose save wins today, because that sends the same requests.
+- **Review** by another model, against Linux 6.12.124: the facts about the kernel hold, but the argument needs both opens to exist at the writeback. An open that came later cannot have made those stores.
+- **Second fix:** saved stores leave the footprint once every `O_RDWR` open from before their writeback has been released (`listEndedStoreOwners`). The test is `TestWritersOfOneMount/LaterOpenOwnsNoStoresOfAnEndedMapping`. Two of the three losses that the fuzzer of disjoint writers had found in 11 seeds were of this kind. In all seven that it reduced afterwards, the surviving open preceded the store. That case stays open.

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // TestRefusedWritesBesideMappings checks what a working copy with unsaved stores saves after a quota refuses a write.
@@ -50,12 +48,7 @@ mapping[0] = 65
 later = open_mapping()
 `+writeback+`
 close_after_refusal(writer)`, name+suffix)
-			if closeError := program.readLine(); writeback != "" {
-				require.Equal(t, "EDQUOT", closeError, name)
-			} else {
-				require.Contains(t, []string{"EDQUOT", "EIO"}, closeError, name)
-				knownbug.ExpectIntermittentFailure(t, "refused-writeback-errno", closeError == "EIO", "close gave EIO")
-			}
+			require.Equal(t, "EDQUOT", program.readLine(), name+suffix)
 			requireSameBytes(t, "old", loadFile(t, b+"/"+name+suffix))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
@@ -23,6 +24,7 @@ func TestWritersOfOneMount(t *testing.T) {
 		testExitWithLockDoesNotSplitAppend,
 		testHandOffKeepsRangesForOtherWriters,
 		testClosedOpenLeavesNoRangesInMapping,
+		testLaterOpenOwnsNoStoresOfAnEndedMapping,
 		testMappedRewriteStaysWholeAfterAnotherOpenCloses,
 	)
 }
@@ -158,6 +160,36 @@ store_byte(mapping, 0, "A")`, call).waitForExit()
 			knownbug.ExpectFailure(t, "saves-12", content == "Ab", "the stores of an ended mapping undid a later save")
 		}
 	}
+}
+
+func testLaterOpenOwnsNoStoresOfAnEndedMapping(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	pageBytes := os.Getpagesize()
+	saveFile(t, a, strings.Repeat(".", 2*pageBytes))
+	earlier := startSteppedProgram(t, f.a, `
+descriptor = os.open("file", os.O_RDWR)
+fcntl.flock(descriptor, fcntl.LOCK_SH)
+mapping = mmap.mmap(descriptor, 0)
+mapping[mmap.PAGESIZE] = ord("b")
+mapping.flush()
+send_line("stored")
+wait_for_resume()`)
+	earlier.requireLine("stored")
+	later := openFile(t, a, os.O_RDWR)
+	mapping := mapFile(t, later, 2*pageBytes, unix.PROT_READ|unix.PROT_WRITE)
+	mapping[0] = 'a'
+	require.NoError(t, later.Sync())
+	earlier.resumeProgram()
+	earlier.waitForExit()
+	// The lock ends with the asynchronous release of the earlier open.
+	reader := openFile(t, b, os.O_RDONLY)
+	waitUntil(t, "the earlier open is released", func() bool { return tryFlock(reader, unix.LOCK_EX) == nil })
+	writer := openFile(t, a, os.O_WRONLY)
+	writeStringAt(t, writer, "B", int64(pageBytes))
+	require.NoError(t, writer.Close())
+	mapping[0] = 'A'
+	require.NoError(t, later.Sync())
+	require.Equal(t, "AB", strings.ReplaceAll(loadFile(t, b), ".", ""))
 }
 
 func testMappedRewriteStaysWholeAfterAnotherOpenCloses(t *testing.T, f fixture) {

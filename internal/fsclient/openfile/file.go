@@ -57,6 +57,8 @@ type File struct {
 	handles         []*Handle
 	copies          []*workingCopy
 	saves           saveHistory
+	// lastOpenIndex is the highest Handle.openIndex so far.
+	lastOpenIndex uint64
 	// savedID is the last version that a working copy has saved.
 	savedID     uint64
 	appendPause appendPause

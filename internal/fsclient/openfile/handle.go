@@ -41,6 +41,8 @@ type Handle struct {
 	sharesCopy bool
 	// usesDirectIO is set if read and write bypass the page cache.
 	usesDirectIO bool
+	// openIndex orders the opens of the file that can store to a mapping. It is 0 for any other.
+	openIndex uint64
 
 	// copy is nil for a reader, and after Close. File.mu guards it.
 	copy *workingCopy

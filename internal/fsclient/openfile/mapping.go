@@ -198,6 +198,11 @@ func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 	f.mu.Unlock()
 	defer w.release()
 	mapCopy := func() (err error) {
+		if evaluate(f, v.hasOnlyUnobservedHandlesLocked) {
+			if err := f.Refresh(ctx); err != nil {
+				return err
+			}
+		}
 		f.mu.Lock()
 		state, newestID := v.mapping, f.getNewestIDLocked()
 		f.mu.Unlock()
@@ -217,6 +222,14 @@ func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 		return err
 	}
 	return true, f.retryOnNewest(ctx, func() error { return w.runExclusively(ctx, mapCopy) })
+}
+
+// hasOnlyUnobservedHandlesLocked reports whether no program has seen a byte or the size of v. Otherwise the first read
+// of pages looks for no newer version, because the length of a mapping or sendfile may be that size.
+func (v *View) hasOnlyUnobservedHandlesLocked() bool {
+	return !slices.ContainsFunc(v.handles, func(h *Handle) bool {
+		return h.isReader || h.copy.wasObserved || h.copy.writer.GetStatus().Used
+	})
 }
 
 func (v *View) setMappedCopyLocked(w *workingCopy) {
@@ -274,6 +287,7 @@ func (h *Handle) chooseCachingLocked(isMappedFromStart bool) {
 		h.assumeMappingLocked()
 	}
 	h.recordUnsharedOpenLocked()
+	h.assignOpenIndexLocked()
 	h.usesDirectIO = h.copy != v.mapping.copy || h.flags&syscall.O_APPEND != 0 && len(v.handles) > 0
 }
 

@@ -7,16 +7,53 @@ import (
 )
 
 // The opens of a mapped file share one working copy (exception 2), which may outlive many of them. The writes of an
-// open that has saved and closed are no part of the remaining writers' ranges (exception 3). Stores to a mapping
-// stay, because a writeback does not say which mapping made them.
+// open that has saved and closed are no part of the remaining writers' ranges (exception 3). A writeback does not say
+// which mapping has stored, so its ranges stay until all read-write opens from before it have ended.
+
+// rangeOwner is a handle, or for stores, all handles whose openIndex is at most lastOpenIndex. The zero value stands
+// for ranges that last as long as the copy.
+type rangeOwner struct {
+	handle        *Handle
+	lastOpenIndex uint64
+}
 
 // rangeOwners divides the written ranges of a working copy's footprint by handle. workingCopy.mu guards it.
 type rangeOwners struct {
-	// editor is the owner of the running edit. The owner nil stands for ranges that last as long as the copy.
-	editor *Handle
+	// editor and lastOpenIndex are the owner of the running edit.
+	editor        *Handle
+	lastOpenIndex uint64
 	// footprints is nil while sole owns all ranges.
-	footprints map[*Handle]*footprint
-	sole       *Handle
+	footprints map[rangeOwner]*footprint
+	sole       rangeOwner
+}
+
+func (owners *rangeOwners) listOwners() []rangeOwner {
+	if owners.footprints == nil {
+		return []rangeOwner{owners.sole}
+	}
+	return slices.Collect(maps.Keys(owners.footprints))
+}
+
+// transferRanges gives the ranges of previous to next.
+func (owners *rangeOwners) transferRanges(previous, next rangeOwner) {
+	if owners.footprints == nil {
+		owners.sole = next
+		return
+	}
+	transferred := owners.footprints[previous]
+	if kept := owners.footprints[next]; kept != nil {
+		transferred = uniteFootprints(kept, transferred)
+	}
+	owners.footprints[next] = transferred
+	delete(owners.footprints, previous)
+}
+
+// assignOpenIndexLocked numbers a new handle that can store to a mapping.
+func (h *Handle) assignOpenIndexLocked() {
+	if h.canMapForWriting() {
+		h.file.lastOpenIndex++
+		h.openIndex = h.file.lastOpenIndex
+	}
 }
 
 // ownsRanges reports whether the ranges of c, a change through h, end with h.
@@ -27,39 +64,71 @@ func (h *Handle) ownsRanges(c change) bool {
 // recordRangeOwner assigns a write to the running edit's owner, before w.footprint gets it. The caller holds w.mu.
 func (w *workingCopy) recordRangeOwner(start, end int64) {
 	owners := &w.rangeOwners
+	owner := rangeOwner{owners.editor, owners.lastOpenIndex}
 	if owners.footprints == nil {
-		if owners.editor == owners.sole || len(w.footprint.writeEnds) == 0 {
-			owners.sole = owners.editor
+		if owner == owners.sole || len(w.footprint.writeEnds) == 0 {
+			owners.sole = owner
 			return
 		}
-		owners.footprints = map[*Handle]*footprint{owners.sole: w.footprint.takeSnapshot()}
+		owners.footprints = map[rangeOwner]*footprint{owners.sole: w.footprint.takeSnapshot()}
 	}
-	if owners.footprints[owners.editor] == nil {
-		owners.footprints[owners.editor] = new(footprint)
+	if owners.footprints[owner] == nil {
+		owners.footprints[owner] = new(footprint)
 	}
-	owners.footprints[owners.editor].addWrite(start, end, w.file.editSequence.Load())
+	owners.footprints[owner].addWrite(start, end, w.file.editSequence.Load())
 }
 
 // listSavedOwners returns the handles that own ranges of w, and have no unsaved changes in it. The caller holds w.mu.
-func (w *workingCopy) listSavedOwners() []*Handle {
-	handles := []*Handle{w.rangeOwners.sole}
-	if w.rangeOwners.footprints != nil {
-		handles = slices.Collect(maps.Keys(w.rangeOwners.footprints))
-	}
+func (w *workingCopy) listSavedOwners() (handles []*Handle) {
 	isUnsaved := make(map[*Handle]bool)
 	w.file.mu.Lock()
 	defer w.file.mu.Unlock()
 	for writer := range w.writers {
 		isUnsaved[writer.handle] = true
 	}
-	return slices.DeleteFunc(handles, func(h *Handle) bool { return h == nil || isUnsaved[h] })
+	for _, owner := range w.rangeOwners.listOwners() {
+		if owner.handle != nil && !isUnsaved[owner.handle] {
+			handles = append(handles, owner.handle)
+		}
+	}
+	return handles
 }
 
-// dropRangesOfClosedOwners forgets the closed handles whose writes are saved. If w is mapped, it removes their ranges
+// listEndedStoreOwners returns the owners of saved stores that no remaining handle can have made. It unites those that
+// the same handles can have made. The caller holds w.mu.
+func (w *workingCopy) listEndedStoreOwners() (ended []rangeOwner) {
+	owners := slices.DeleteFunc(w.rangeOwners.listOwners(), func(o rangeOwner) bool { return o.lastOpenIndex == 0 })
+	if len(owners) == 0 {
+		return nil
+	}
+	openIndexes := []uint64{0}
+	w.file.mu.Lock()
+	for _, h := range w.file.handles {
+		if slices.Contains(h.listCopiesLocked(), w) {
+			openIndexes = append(openIndexes, h.openIndex)
+		}
+	}
+	for writer := range w.writers {
+		openIndexes = append(openIndexes, writer.handle.openIndex)
+	}
+	w.file.mu.Unlock()
+	slices.Sort(openIndexes)
+	for _, owner := range owners {
+		count, _ := slices.BinarySearch(openIndexes, owner.lastOpenIndex+1)
+		if lastOpenIndex := openIndexes[count-1]; lastOpenIndex == 0 {
+			ended = append(ended, owner)
+		} else if lastOpenIndex < owner.lastOpenIndex {
+			w.rangeOwners.transferRanges(owner, rangeOwner{lastOpenIndex: lastOpenIndex})
+		}
+	}
+	return ended
+}
+
+// dropRangesOfClosedOwners forgets the closed owners whose changes are saved. If w is mapped, it removes their ranges
 // from its footprint. The caller holds w.mu.
 func (w *workingCopy) dropRangesOfClosedOwners() {
-	f, owners, handles := w.file, &w.rangeOwners, w.listSavedOwners()
-	if len(handles) == 0 {
+	f, owners, handles, closed := w.file, &w.rangeOwners, w.listSavedOwners(), w.listEndedStoreOwners()
+	if len(handles)+len(closed) == 0 {
 		return
 	}
 	isMapped := evaluate(f, func() bool {
@@ -68,20 +137,20 @@ func (w *workingCopy) dropRangesOfClosedOwners() {
 	if isMapped {
 		w.waitForOwnersToClose(handles)
 	}
-	handles = slices.DeleteFunc(handles, func(h *Handle) bool { return !h.isClosing.Load() })
-	if len(handles) == 0 {
-		return
-	}
 	for _, h := range handles {
-		if closed := owners.footprints[h]; closed != nil && !isMapped {
-			if kept := owners.footprints[nil]; kept != nil {
-				closed = uniteFootprints(kept, closed)
-			}
-			owners.footprints[nil] = closed
+		if h.isClosing.Load() {
+			closed = append(closed, rangeOwner{handle: h})
 		}
-		delete(owners.footprints, h)
 	}
-	if owners.sole = nil; !isMapped {
+	for _, owner := range closed {
+		if isMapped {
+			delete(owners.footprints, owner)
+			owners.sole = rangeOwner{}
+		} else {
+			owners.transferRanges(owner, rangeOwner{})
+		}
+	}
+	if len(closed) == 0 || !isMapped {
 		return
 	}
 	remaining := new(footprint)

@@ -2,8 +2,10 @@ package openfile
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -72,10 +74,21 @@ func (w *workingCopy) recordEditedRangesLocked(editedView *View) {
 }
 
 // writePages applies the stores in the pages data of v. The caller holds w.mu.
-func (w *workingCopy) writePages(ctx context.Context, v *View, data []byte, offset int64) error {
+func (w *workingCopy) writePages(ctx context.Context, v *View, data []byte, offset int64) (err error) {
+	// No quota refuses a writeback, so EDQUOT is the failure of an earlier write, which each save of w reports. As the
+	// result of a writeback, the kernel would turn it into EIO, and send no FLUSH.
+	defer func() {
+		if errors.Is(err, syscall.EDQUOT) && w.writer.GetStatus().Dirty {
+			err = nil
+		}
+	}()
 	w.file.mu.Lock()
 	w.recordMissedStoresLocked(v, offset, offset+int64(len(data)))
 	locked := w.listExclusiveRangesLocked()
+	if !slices.ContainsFunc(v.handles, func(h *Handle) bool { return h.sharesCopy }) {
+		w.rangeOwners.lastOpenIndex = w.file.lastOpenIndex
+		defer func() { w.rangeOwners.lastOpenIndex = 0 }()
+	}
 	w.file.mu.Unlock()
 	isOutdated, err := v.findOutdatedBytes(ctx, data, offset)
 	if err != nil {
