@@ -15,6 +15,8 @@ func TestDivergedHandles(t *testing.T) {
 		testLockLeavesAnUnlockedWriterItsVersion,
 		testSaveOfASeparatedWriterLeavesTheLockHolder,
 		testSendfileMixesNoRewrites,
+		testFirstPageReadFollowsAnotherMount,
+		testIdleCloseAfterSendfilePublishesNoRewrite,
 		testLockKeepsAWriterWithItsMapping,
 		testSendfileRefusesPagesOfAnotherOpen,
 		testSeekToEndOfADisjointWriterBesideALongerMapping,
@@ -81,6 +83,36 @@ func testSendfileMixesNoRewrites(t *testing.T, f fixture) {
 	writeStringAt(t, source, "BB", 2)
 	require.NoError(t, source.Close())
 	require.Equal(t, "BBBB", loadFile(t, b))
+}
+
+func testFirstPageReadFollowsAnotherMount(t *testing.T, f fixture) {
+	for _, expected := range []string{"11", "1111", "11111111"} {
+		for name, readFile := range map[string]func(*os.File) string{
+			"sendfile": func(file *os.File) string { return sendWholeFile(t, file) },
+			"mmap":     func(file *os.File) string { return string(mapFile(t, file, len(expected), unix.PROT_READ)) },
+		} {
+			a, b := f.getPaths(name + expected)
+			saveFile(t, b, "0000")
+			file := openFile(t, a, os.O_RDWR)
+			saveFile(t, b, expected)
+			require.Equal(t, expected, readFile(file), name)
+		}
+	}
+}
+
+func testIdleCloseAfterSendfilePublishesNoRewrite(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, b, "0000")
+	source, rewriter := openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)
+	require.Equal(t, "0000", sendWholeFile(t, source))
+	writeString(t, rewriter, "AA")
+	for _, idle := range []*os.File{source, openFile(t, a, os.O_RDWR)} {
+		require.NoError(t, idle.Close())
+		require.Equal(t, "0000", loadFile(t, b))
+	}
+	writeString(t, rewriter, "AA")
+	require.NoError(t, rewriter.Close())
+	require.Equal(t, "AAAA", loadFile(t, b))
 }
 
 func testLockKeepsAWriterWithItsMapping(t *testing.T, f fixture) {

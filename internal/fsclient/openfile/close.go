@@ -39,7 +39,7 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 		preceding = f.listSavesBeforeClose(closer, held)
 		preceding.copies = append(preceding.copies, h.listCopiesUnderDescriptionLock(closer.Thread)...)
 	}
-	savesHandle := held != nil || h.needsSave() && !h.isUnrelatedProcess(closer)
+	savesHandle := held != nil || h.needsSaveAtClose() && !h.isUnrelatedProcess(closer)
 	if !savesHandle && preceding.isEmpty() {
 		return nil
 	}
@@ -72,11 +72,16 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 	})
 }
 
+// needsSaveAtClose is needsSave, but false if h only shares a mapped copy with other opens that are still writing.
+func (h *Handle) needsSaveAtClose() bool {
+	return h.needsSave() && !evaluate(h.file, h.hasOnlyForeignWritesLocked)
+}
+
 // Close saves what remains, and ends the handle and its locks. In a mount it comes some time
 // after the last descriptor and mapping are gone.
 func (h *Handle) Close(ctx context.Context) (err error) {
 	h.isClosing.Store(true)
-	if h.needsSave() {
+	if h.needsSaveAtClose() {
 		h.orphanMapping(ctx)
 		h.recordKilledMapping()
 		defer h.announceClosingSave(ctx)()

@@ -139,6 +139,22 @@ func (h *Handle) isForeignCopyLocked(w *workingCopy) bool {
 	return w != h.copy && !h.sharesCopy && !w.hasMappedStoresLocked()
 }
 
+// hasOnlyForeignWritesLocked reports whether h uses the mapped copy without locks, and all its unsaved changes are
+// writes through other handles, whose own closes will save them.
+func (h *Handle) hasOnlyForeignWritesLocked() bool {
+	f, w := h.file, h.copy
+	if w == nil || w != h.view.mapping.copy || h.sharesCopy || h.hasRequestedLock.Load() || f.role != roleNone ||
+		w.failure != nil || w.pending.mtime != nil || w.pending.atime != nil {
+		return false
+	}
+	for writer := range w.writers {
+		if writer.handle == h || writer.isWriteback || writer.handle.isClosing.Load() {
+			return false
+		}
+	}
+	return len(w.writers) > 0
+}
+
 // rejectConflictingSave keeps the mapped copy w on its version, and reports true, if w has writes or locks but no
 // stores, and cannot merge with the save of a private copy on v. That save then counts as an independent writer's.
 // The caller holds w.mu.
