@@ -8,11 +8,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
+
+// readReportInterval is the least time between two reports of a File's reads to its shard.
+const readReportInterval = 100 * time.Millisecond
 
 // File is an open file or directory. It keeps working after the file is renamed
 // or removed. It is safe for concurrent use.
@@ -25,6 +29,8 @@ type File struct {
 	isAppending bool
 	lockOwner   uint64
 	isClosed    atomic.Bool
+	// readReportNs is the cluster time of the last report by reportRead.
+	readReportNs atomic.Int64
 
 	handle *openfile.Handle
 	// calls counts the calls on handle. callsMu orders their starts against the setting of isClosed.
@@ -87,12 +93,21 @@ func (f *File) getActor() openfile.Actor {
 	return openfile.Actor{Caller: f.client.caller}
 }
 
+// reportRead keeps another client's prompt save from taking an mtime that precedes this read.
+func (f *File) reportRead() {
+	if now := f.client.core.Clock.Now(); time.Duration(now-f.readReportNs.Load()) >= readReportInterval {
+		f.readReportNs.Store(now)
+		f.client.core.Meta.ReportUnleasedRead(f.inode)
+	}
+}
+
 // ReadAt implements io.ReaderAt. Every byte is verified against its block's hash.
 func (f *File) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	err = f.useContents(namespacepb.AccessRead, func() error {
 		if err := checkOffset(offset); err != nil {
 			return err
 		}
+		f.reportRead()
 		borrowed, err := f.handle.Read(f.ctx, 0, buffer, offset)
 		defer borrowed.Release()
 		count = copy(buffer, borrowed.Data)

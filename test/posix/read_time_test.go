@@ -8,11 +8,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 // A save must not keep the time of its last write if the previous version was read after that write.
 func TestEveryReaderOfThePreviousVersionAdvancesTheMtime(t *testing.T) {
-	f := newFixture(t, startCluster(t))
+	requireReadsAdvanceMtime(t, newFixture(t, startCluster(t)))
+}
+
+func TestReaderWithoutALeaseAdvancesTheMtime(t *testing.T) {
+	requireReadsAdvanceMtime(t, newFixture(t, testcluster.Start(t, testcluster.Options{
+		MountCount: 2,
+		Configure:  func(_ localcluster.Node, file *config.File) { file.Meta.LeaseDuration = new(config.Duration) },
+	})))
+}
+
+func requireReadsAdvanceMtime(t *testing.T, f fixture) {
 	connectClient := func() *client.Client {
 		connected, err := client.Connect(t.Context(), client.Options{ConfigFile: f.GetAdminConfigPath()})
 		require.NoError(t, err)
@@ -38,7 +51,7 @@ func TestEveryReaderOfThePreviousVersionAdvancesTheMtime(t *testing.T) {
 		return readWholeFile(t, openFile(t, f.a+"/"+name, os.O_RDWR))
 	}))
 
-	// A shard learns of a read only from a client that has a lease on the file. A slow client may get none.
+	// A client does not report a read to a shard that is busy.
 	running, fileCount := connectClient(), 0
 	defer running.Close()
 	for reader, readFile := range map[string]func(string) string{

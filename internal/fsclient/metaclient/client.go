@@ -86,6 +86,9 @@ type Client struct {
 	// starts on a shard that has one.
 	cancellations retryList[cancellation]
 
+	// readReportMutex is held for reading by each call of ReportUnleasedRead, so that Close waits for those.
+	readReportMutex sync.RWMutex
+
 	// ctx ends the background calls at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -139,7 +142,9 @@ func (c *Client) SetLeaseReleaseHook(hook func(leasepb.Key)) {
 
 // Close returns the client's leases, so that no other client waits for them.
 func (c *Client) Close() {
+	c.readReportMutex.Lock()
 	c.cancel()
+	c.readReportMutex.Unlock()
 	c.leases.Close()
 }
 

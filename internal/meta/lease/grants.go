@@ -43,6 +43,9 @@ func (l *Leader) GetInode(
 			o.addInode(request.Lease, state.Attributes)
 		}
 	})
+	if update == nil && request.Lease.GetReadTimeNs() != 0 {
+		l.recordUnleasedRead(request.Lease, ids.Inode(request.Inode))
+	}
 	if inode := ids.Inode(request.Inode); update != nil && request.Lease.ReadTimeNs != 0 {
 		// A commit between the first read and the grant has announced nothing to this holder.
 		l.grantReaderKey(request.Lease, inode, update)

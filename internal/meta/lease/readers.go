@@ -54,6 +54,16 @@ func (t *table) grantReaderKey(request *namespacepb.LeaseRequest, inode ids.Inod
 	}
 }
 
+// recordUnleasedRead keeps the read time of a client that gets no reader key for leasepb.ReadRetention.
+func (t *table) recordUnleasedRead(request *namespacepb.LeaseRequest, inode ids.Inode) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, record := t.runtime.ReadMonotonicClock(), t.getRecordLocked(leasepb.MakeReaderKey(inode))
+	record.readTimes.recordRead(HolderID(request.Holder), request.ReadTimeNs)
+	record.readTimesExpiry = now + leasepb.ReadRetention
+	t.retireLocked(record, now)
+}
+
 // GrantUnleasedTarget adds the reader key of a file to the response of a lookup whose name is contended. That
 // spares an open the request, and unlike a state key it does not delay the next replacement of the name.
 func (l *Leader) GrantUnleasedTarget(request *namespacepb.LeaseRequest, response *namespacepb.LookupResponse) {

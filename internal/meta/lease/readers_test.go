@@ -66,6 +66,21 @@ func TestRemovedHolderCountsAsReaderUntilItsRemoval(t *testing.T) {
 	}
 }
 
+func TestReportedReadDropsTentativeMtimeWithoutLeases(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	f.cluster.Shards[0].LeaseDuration = 0
+	f.startTerm()
+	file := f.client.CreateFile(root, "file")
+	f.cluster.AdvanceClock(2 * lease.DefaultDuration)
+	readTimeNs := f.cluster.Now()
+	f.readAttributes(file, &namespacepb.LeaseRequest{Holder: 1, ReadTimeNs: readTimeNs})
+	require.False(t, f.commitTentatively(file, readTimeNs-1))
+	require.True(t, f.commitTentatively(file, readTimeNs+1))
+	f.cluster.AdvanceClock(time.Minute)
+	require.NoError(t, f.RunMaintenance(t.Context()))
+	require.Zero(t, f.CountRecords())
+}
+
 func TestReadWithoutLeaseDropsTentativeMtime(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
 	file := f.client.CreateFile(root, "file")

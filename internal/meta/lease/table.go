@@ -70,8 +70,9 @@ type keyRecord struct {
 	// inDoubtUntil refuses grants after a proposal with an unknown outcome.
 	inDoubtUntil time.Duration
 	contention   contention
-	// readTimes is set for a reader key.
-	readTimes readTimes
+	// readTimes is set for a reader key. It is needed until readTimesExpiry even without holders.
+	readTimes       readTimes
+	readTimesExpiry time.Duration
 	// removedHolderUseTime is the latest holder.lastUseTime of those that addHolder has dropped.
 	removedHolderUseTime time.Duration
 	// element is the record's position in queue, which is one of the table's or nil.
@@ -268,7 +269,7 @@ func (t *table) retireLocked(record *keyRecord, now time.Duration) {
 	case record.hasHolders():
 	case record.revocationCount > 0:
 		record.moveToQueue(nil)
-	case len(record.pending) > 0 || now < max(record.inDoubtUntil, record.contention.expiry):
+	case len(record.pending) > 0 || now < max(record.inDoubtUntil, record.contention.expiry, record.readTimesExpiry):
 		record.moveToQueue(&t.unleased)
 	default:
 		record.moveToQueue(nil)
