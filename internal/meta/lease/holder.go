@@ -89,6 +89,7 @@ func (h *holder) acknowledgeRecalls(term uint64, cursor *namespacepb.RecallCurso
 	acknowledged := h.getAcknowledgedSequence()
 	if cursor.GetTerm() == term && cursor.GetRegistration() == h.registration && cursor.GetSequence() > acknowledged {
 		h.recalls = slices.Delete(h.recalls, 0, int(min(cursor.Sequence, h.lastSequence)-acknowledged))
+		h.recallHistory.recordKernelWait(time.Duration(cursor.KernelWaitNs))
 		h.signalProgress()
 	}
 }

@@ -26,6 +26,12 @@ const (
 type recallHistory struct {
 	score                           int
 	lastSampleTime, restrictedUntil time.Duration
+	// totalKernelWait is from the last acknowledgement, which has raised it by lastKernelWait.
+	totalKernelWait, lastKernelWait time.Duration
+}
+
+func (h *recallHistory) recordKernelWait(total time.Duration) {
+	h.totalKernelWait, h.lastKernelWait = max(total, h.totalKernelWait), max(total-h.totalKernelWait, 0)
 }
 
 // recordRecallWait records that a mutation has waited for h since start. Waits that overlap count once,
@@ -37,9 +43,10 @@ func (t *table) recordRecallWait(h *holder, start time.Duration) {
 	if start < history.lastSampleTime {
 		return
 	}
-	latency, median := now-start, cmp.Or(t.medianRecallLatency, initialRecallLatency)
+	// The kernel's entry cache bounds its own delays, and they show no bad link.
+	latency, median := max(now-start-history.lastKernelWait, 0), cmp.Or(t.medianRecallLatency, initialRecallLatency)
 	t.medianRecallLatency = median + time.Duration(cmp.Compare(latency, median))*(median/medianStepDivisor+1)
-	history.lastSampleTime = now
+	history.lastSampleTime, history.lastKernelWait = now, 0
 	if latency > lateRecallFactor*median+lateRecallMargin {
 		history.score = min(history.score+lateRecallScore, restrictionScore)
 	} else {

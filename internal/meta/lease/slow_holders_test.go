@@ -62,3 +62,22 @@ func TestFastAcknowledgementsEndARestriction(t *testing.T) {
 	f.recordWaits(1, 3, time.Millisecond)
 	require.NotEmpty(t, f.leaseName(1, "file"))
 }
+
+func TestHolderThatWaitsForItsKernelKeepsGettingLeases(t *testing.T) {
+	const entryTimeout = 100 * time.Millisecond
+	for _, linkLatency := range []time.Duration{time.Millisecond, entryTimeout} {
+		f := newFixture(t, version.NewestFormat)
+		f.client.CreateFile(root, "file")
+		f.leaseName(1, "file")
+		// The first late wait leaves several recalls, which the holder then acknowledges in turn.
+		f.measureMutation(&namespacepb.Remove{Directory: root, Name: []byte("file")})
+		cursor := f.PollRecalls(1, nil).Cursor
+		for sequence := range uint64(2) {
+			f.cluster.AdvanceClock(entryTimeout + linkLatency)
+			cursor.Sequence, cursor.KernelWaitNs = sequence+1, cursor.KernelWaitNs+int64(entryTimeout)
+			f.PollRecalls(1, cursor)
+			f.RecordRecallWait(1, entryTimeout+linkLatency)
+		}
+		require.Equal(t, linkLatency < entryTimeout, len(f.leaseName(1, "absent")) > 0)
+	}
+}

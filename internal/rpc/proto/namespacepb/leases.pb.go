@@ -90,9 +90,11 @@ type RecallCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The pair (term, registration) increases whenever the shard has lost the
 	// holder's leases. The client then drops them too.
-	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Registration  uint64 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Term         uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Registration uint64 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
+	Sequence     uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// In an acknowledgement: the total time for which the client's acknowledgements have waited for its kernel's cache.
+	KernelWaitNs  int64 `protobuf:"varint,4,opt,name=kernel_wait_ns,json=kernelWaitNs,proto3" json:"kernel_wait_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *RecallCursor) GetRegistration() uint64 {
 func (x *RecallCursor) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RecallCursor) GetKernelWaitNs() int64 {
+	if x != nil {
+		return x.KernelWaitNs
 	}
 	return 0
 }
@@ -511,11 +520,12 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\bLeaseKey\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\"b\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\"\x88\x01\n" +
 	"\fRecallCursor\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xca\x03\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12$\n" +
+	"\x0ekernel_wait_ns\x18\x04 \x01(\x03R\fkernelWaitNs\"\xca\x03\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12B\n" +
 	"\facknowledged\x18\x02 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\facknowledged\x12A\n" +

@@ -51,6 +51,7 @@ func (m *RecallCursor) CloneVT() *RecallCursor {
 	r.Term = m.Term
 	r.Registration = m.Registration
 	r.Sequence = m.Sequence
+	r.KernelWaitNs = m.KernelWaitNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -219,6 +220,9 @@ func (this *RecallCursor) EqualVT(that *RecallCursor) bool {
 		return false
 	}
 	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.KernelWaitNs != that.KernelWaitNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -505,6 +509,11 @@ func (m *RecallCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KernelWaitNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KernelWaitNs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
@@ -904,6 +913,9 @@ func (m *RecallCursor) SizeVT() (n int) {
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
+	if m.KernelWaitNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KernelWaitNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1245,6 +1257,25 @@ func (m *RecallCursor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KernelWaitNs", wireType)
+			}
+			m.KernelWaitNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KernelWaitNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
