@@ -4,7 +4,9 @@
 - **Symptom.** While two subdirectories were renamed within it, 283 of 5,258 calls gave a link count other than 4.
 - **Cause.** The count is a sum over partitions, and each is read at its own instant.
 - **Fix.** A partition also stores the net change by renames within its directory, and the sum omits it. That needs format 3.
-- **Rejected** by reasoning. Reading until two rounds agree never ends in a hot directory. Pausing all partitions lets a stream of `stat`
+- **Failed attempt** at the remainder. Reading all partitions until two rounds have equal change counts took 2 or 3 rounds beside 32 renamers.
+  Beside 256 callers of `mkdir`, 7 of 15 reads took over 30 rounds, and 3 had not ended after 200. That would stall `stat` of a hot directory.
+- **Rejected** by reasoning. Pausing all partitions lets a stream of `stat`
   calls stall every `mkdir`.
 - **Cost.** One field per partition, and no further call.
 - **Remains.** The count can have an `rmdir` but not a `mkdir` that preceded it, or the reverse, if both ran during the `stat`. Renames into and

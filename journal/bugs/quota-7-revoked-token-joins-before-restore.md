@@ -11,6 +11,10 @@
   which would break a deployment that creates its tokens before the cluster runs.
 - **Still open:** A `client` or `storage` token that was created while no cluster answered, or by release 0.4.0, admits
   a machine until that later revocation. Empty machines have nothing by which to tell it from a valid token of a new cluster.
+- **Why no check can close it:** Take a token from before a cluster's first start. In one history the nodes then start for the first time,
+  and the join must succeed. In another the cluster runs, revokes the token and is lost, and new machines start from copies of the same
+  files. Until the restore begins, those nodes have the same files and get the same request. Only refusing all such tokens would differ,
+  and `vulcan token` promises that they are valid.
 - **Cost:** A field of format 3. Valid tokens of the lost cluster are refused in that interval too.
 - **Tests:** `TestRevokedTokenCannotJoinBeforeARestore`, with an expected failure for the open case, and
   `TestRestoreRevokesWhoJoinedWithARevokedToken`.

@@ -6,4 +6,7 @@
 - **Fix:** None. The result is the safe one: the caller of `chmod` had not seen those bytes.
 - **Rejected or failed:** Only clocks could order the write and the remote `chmod`, and an error would leave unseen
   code setuid. An exact order needs a call to the shard for every write. Neither was tried.
+- **Failed attempt:** The mount omitted the removal if the writer owned the file and no set-id bit was known. The mode was then 4755.
+  But when root read the old bytes on another mount and ran `chown root` and `chmod 4755`, the user's `close` made the unseen bytes
+  setuid root. Only the commit's log entry can check the owner atomically, and that needs a new format.
 - **Test:** `TestAccessRules/SaveKeepsSetuidOfALaterRemoteChmod` is expected to fail.
