@@ -25,6 +25,8 @@ meanwhile fails:
 An error was rejected: followers would fail at a change of leader, for a size that is that of the version which they can read. The
 page is written as soon as the call returns.
 
+Another model confirmed the order of steps in `fuse_file_llseek` and `fuse_notify_store` in Linux 6.12.124, and tried no fix.
+
 ## Test
 
 `TestOpenFilesWithoutLeases/SeekToEndWithAMappedLastPage`, an expected failure.

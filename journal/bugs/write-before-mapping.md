@@ -23,6 +23,9 @@
   reads the overlap, so it waits in a storage outage.
 - **Remains:** the mapping misses the open's unsaved writes. And the save still replaces the stores if the mapping has left no evidence:
   another open maps the file after it and reads its pages first, and it ends before the save. Those requests are an independent writer's.
+- **Also remains:** workers that open at different times, and call `fsync` between the header and `mmap`, lost rows in 2 of 60 runs, and
+  in 17 of 60 before. The likely cause, not traced: a header that is saved before any store counts as an independent writer's, so later
+  opens get other pages. Workers that create and extend the file got `SIGBUS` in 2 of 60 runs, before and after.
 - **Tests:** in `TestOwnMapping`, `WorkersWithOneHeaderKeepTheirStores`, `SaveThatWouldUndoOwnStoreFails`,
   `WriteBeforeAMappingWithoutRequests`, and the expected failure `MappingShowsOwnEarlierWrite`. For the undone attempt, also
   `TestRefusedWritesBesideMappings/FaultAfterLargeWriteFailsNoSave`.

@@ -80,6 +80,15 @@ type openVersion struct {
 	firstPage atomic.Pointer[page]
 }
 
+// NeedsHold reports whether an open of version would have to wait for its shard now.
+func (s *Store) NeedsHold(version Version) bool {
+	pin := s.session.pinEpoch(version.Epoch)
+	if pin != nil {
+		pin.Release()
+	}
+	return pin == nil || version.isUnlinked
+}
+
 // openVersionAtEpoch opens a version that the caller did not pin beforehand.
 func (s *Store) openVersionAtEpoch(ctx context.Context, version Version) (*openVersion, error) {
 	pin := s.session.pinEpoch(version.Epoch)

@@ -146,7 +146,7 @@ func (v *View) replaceReadersLocked(ctx context.Context, next content) (err erro
 		if !h.isReader || next.preview != nil {
 			continue
 		}
-		if readers[index], err = v.file.table.client.Files.OpenReader(ctx, toVersion(next.state)); err != nil {
+		if readers[index], err = v.versions.openReader(ctx, v.file, toVersion(next.state)); err != nil {
 			closeReaders(readers...)
 			return err
 		}

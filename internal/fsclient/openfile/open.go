@@ -219,6 +219,8 @@ type preparedOpen struct {
 	sharesCopy        bool
 	// base, if not nil, has the version on which the opener already depends. It may not be the newest.
 	base *metaclient.State
+	// versions is nil unless the caller holds the contentMu of its view.
+	versions *versionOpener
 }
 
 func (v *View) chooseOpenActionLocked(request OpenRequest) openAction {
@@ -284,7 +286,7 @@ func (v *View) attachReaderLocked(ctx context.Context, h *Handle, request OpenRe
 	switch {
 	case v.content.state.IsDirectory():
 	case v.content.preview == nil:
-		if h.reader, err = v.file.table.client.Files.OpenReader(ctx, toVersion(v.content.state)); err != nil {
+		if h.reader, err = v.versions.openReader(ctx, v.file, toVersion(v.content.state)); err != nil {
 			return err
 		}
 	case v.previewReader == nil:
@@ -303,6 +305,7 @@ func (v *View) attachReaderLocked(ctx context.Context, h *Handle, request OpenRe
 }
 
 func (v *View) attachWriterLocked(ctx context.Context, h *Handle, request preparedOpen) (err error) {
+	request.versions = &v.versions
 	if h.copy, err = v.file.acquireCopyForOpenLocked(ctx, request); err != nil {
 		return err
 	}

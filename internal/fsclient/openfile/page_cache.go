@@ -100,7 +100,8 @@ func (v *View) recordContentChangeLocked(next content) {
 	}
 }
 
-// changeContent runs change with File.mu held, and then tells the kernel of any new content.
+// changeContent runs change with File.mu held, and then tells the kernel of any new content. It may repeat a
+// change that has failed to open a version.
 // sendfile, splice and copy_file_range stop at the kernel's size without asking for it.
 func (v *View) changeContent(ctx context.Context, change func() error) error {
 	unsentSize, err := v.applyContentChange(ctx, change)
@@ -119,7 +120,7 @@ func (v *View) applyContentChange(ctx context.Context, change func() error) (uns
 	}
 	defer v.contentMu.unlock()
 	if change != nil {
-		err = evaluate(f, change)
+		err = v.versions.runChange(f, change)
 	}
 	if cache == nil {
 		return 0, err

@@ -84,6 +84,8 @@ type View struct {
 	// pages that it made stale, and by every request that reports the size of content.
 	// It also orders the changes of the kernel's size.
 	contentMu ioMutex
+	// versions serves the change that holds contentMu.
+	versions versionOpener
 	// sizeReply is nil unless the kernel may be processing a reply during which its size must not change.
 	sizeReply atomic.Pointer[sizeReply]
 	// readerMu guards previewReader and the handles' readers against replacement. Writing

@@ -79,7 +79,7 @@ type workingCopy struct {
 // addCopyLocked returns a reference to a new copy of request.base, or else of the newest version.
 func (f *File) addCopyLocked(ctx context.Context, request preparedOpen) (*workingCopy, error) {
 	base := *cmp.Or(request.base, &f.newest)
-	writer, err := f.table.client.Files.OpenWriter(ctx, toVersion(base))
+	writer, err := request.versions.openWriter(ctx, f, toVersion(base))
 	if err != nil {
 		return nil, err
 	}
