@@ -2,6 +2,7 @@ package posix
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,9 +34,27 @@ print(result, *sqlite3.connect(sys.argv[1]).execute("select count(*) from t").fe
 }
 
 func TestDotLockCommitReportsAFailedSave(t *testing.T) {
-	require.Equal(t, "failed 0\n", commitWithFailingSave(t, "delete"))
+	for _, mode := range []string{"delete", "truncate", "persist"} {
+		t.Run(mode, func(t *testing.T) { require.Equal(t, "failed 0\n", commitWithFailingSave(t, mode)) })
+	}
 }
 
 func TestDotLockCommitWithoutJournalFileReportsAFailedSave(t *testing.T) {
 	expectOutcome(t, "exits-7", "failed 0\n", "committed 0\n", commitWithFailingSave(t, "memory"))
+}
+
+func TestDotLockConnectionWorksAfterAQuotaError(t *testing.T) {
+	f := newFixture(t, startCluster(t))
+	f.RequireCommand("quota", "set", "/"+filepath.Base(f.a), "--bytes", "1MiB")
+	require.Equal(t, "refused\n1\n1 ok\n", runShell(t, f.a, `python3 -c "$@"`, `
+import sqlite3, sys
+database = sqlite3.connect("file:db?vfs=unix-dotfile", uri=True, isolation_level=None)
+database.executescript("create table t(a); insert into t values(1)")
+try:
+    database.execute("update t set a = randomblob(1500000)")
+except sqlite3.OperationalError:
+    print("refused")
+print(*database.execute("select a from t").fetchall()[0])
+other = sqlite3.connect(f"file:{sys.argv[1]}/db?vfs=unix-dotfile", uri=True)
+print(*other.execute("select * from t, pragma_integrity_check").fetchall()[0])`, f.b))
 }

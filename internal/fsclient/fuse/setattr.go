@@ -62,6 +62,11 @@ func (fs *fileSystem) truncate(
 		}
 	}
 	if h != nil && h.IsWritable() {
+		if size == 0 {
+			if err := h.PrepareJournalReset(ctx, threadID(header.Pid)); err != nil {
+				return err
+			}
+		}
 		// A handle that was only guessed may have been closed since.
 		if err := h.Truncate(ctx, fs.getActor(header, input.LockOwner), int64(size)); !errors.Is(err, syscall.EBADF) {
 			return fs.finishEdit(ctx, h, err)

@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"bytes"
 	"context"
 	"syscall"
 	"time"
@@ -32,6 +33,11 @@ type change struct {
 
 // WriteAt writes data at offset.
 func (h *Handle) WriteAt(ctx context.Context, actor Actor, data []byte, offset int64) error {
+	if offset == 0 && bytes.Equal(data, sqliteClearedJournalHeader) {
+		if err := h.PrepareJournalReset(ctx, actor.Thread); err != nil {
+			return err
+		}
+	}
 	write := func() error {
 		return h.edit(ctx, change{actor: actor, offset: offset, holeEnd: offset, blocksPages: !h.usesDirectIO},
 			func(w *workingCopy) error {

@@ -78,6 +78,7 @@ func (t *Table) CompleteDotLock(ctx context.Context, thread procfs.ThreadID, dir
 		}
 	}
 	return t.runOnDotLockUsers(ctx, thread, directory, name, func(h *Handle) error {
+		h.usesDotLock.Store(h.flags&syscall.O_NOFOLLOW != 0)
 		return h.refreshUnderLock(ctx, 0, false) // The directory outlives any session.
 	})
 }
@@ -100,6 +101,16 @@ func (t *Table) PrepareJournalUnlink(
 		}
 		return h.Sync(ctx)
 	})
+}
+
+// sqliteClearedJournalHeader is written at offset 0 of a journal to commit in the mode PERSIST.
+var sqliteClearedJournalHeader = make([]byte, 28)
+
+// PrepareJournalReset is PrepareJournalUnlink for the modes TRUNCATE and PERSIST. It must precede thread's truncation
+// of the file of h to size 0, and its write of sqliteClearedJournalHeader.
+func (h *Handle) PrepareJournalReset(ctx context.Context, thread procfs.ThreadID) error {
+	entry := h.file.getEntry()
+	return h.file.table.PrepareJournalUnlink(ctx, thread, entry.directory, entry.name)
 }
 
 func (h *Handle) hasFailedCopy() bool {

@@ -74,7 +74,7 @@ func (w *workingCopy) hasIndependentChangesLocked(h *Handle) bool {
 			return true
 		}
 	}
-	return h.isDatabaseOpenLocked() || h.sharesCopy && !f.table.isGateway
+	return h.usesDotLock.Load() || h.isDatabaseOpenLocked() || h.sharesCopy && !f.table.isGateway
 }
 
 // listEditorsLocked returns the processes on whose behalf the unsaved changes were made.
