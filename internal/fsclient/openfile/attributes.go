@@ -109,7 +109,7 @@ func (v *View) Stat(ctx context.Context, thread procfs.ThreadID) (attributes Att
 	h := v.findStatHandle(ctx, thread)
 	switch {
 	case h != nil:
-		attributes, err = h.Stat(ctx)
+		attributes, err = h.statAndLowerSize(ctx)
 	case evaluate(v.file, func() bool { return v.writerCount == 0 || v.mayBeBound }):
 		attributes, err = v.statContent(ctx)
 	default:

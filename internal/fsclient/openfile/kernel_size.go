@@ -242,6 +242,21 @@ func (v *View) synchronizeGrowth(ctx context.Context) {
 // LowerKernelSize must follow a call that has moved the handle to a shorter version, and that has locked no page.
 func (h *Handle) LowerKernelSize(ctx context.Context) error { return h.view.lowerToCopySize(ctx) }
 
+// statAndLowerSize is Stat for a reply that the kernel may discard, although Stat has moved h to a shorter version.
+func (h *Handle) statAndLowerSize(ctx context.Context) (Attributes, error) {
+	previousSize := h.GetSize()
+	attributes, err := h.Stat(ctx)
+	if h.GetSize() < previousSize {
+		// The stat of a permission check may hold the lock of the inode, for which waitForSizeReply waits.
+		ctx, cancel := context.WithTimeout(ctx, mappingSizeTimeout)
+		defer cancel()
+		if err := h.LowerKernelSize(ctx); err != nil {
+			h.file.table.logger.Warn("the kernel has an outdated size of a file", "inode", h.file.number, "error", err)
+		}
+	}
+	return attributes, err
+}
+
 func (v *View) lowerToCopySize(ctx context.Context) error {
 	getSizeLocked := func() int64 {
 		if v.writerCount == 0 || v.hasReadersLocked() {
