@@ -229,6 +229,9 @@ func (h *Handle) stat(ctx context.Context, reportsTimes bool) (Attributes, error
 	if err := h.refreshSharedReader(ctx); err != nil {
 		return Attributes{}, err
 	}
+	if err := h.mergeRecipientGrowth(ctx, w); err != nil {
+		return Attributes{}, err
+	}
 	// moveForRead refreshes an unused copy itself. No other client can change the size of a used one.
 	if reportsTimes && w.writer.GetStatus().Used && !h.isSharedReader() {
 		if err := f.Refresh(ctx); err != nil {

@@ -205,3 +205,43 @@ func (w *workingCopy) adoptRecipientVersion(ctx context.Context, acceptsRewrite 
 		return w.resetTo(ctx, newest)
 	})
 }
+
+// canMergeRecipientGrowthLocked reports whether a recipient has extended the file before the unsaved changes of w, and
+// the save of those would keep that extension (exception 3).
+func (w *workingCopy) canMergeRecipientGrowthLocked() bool {
+	f := w.file
+	if !w.status.HasPositionalChange || w.failure != nil || !w.followsRecipientLocked() || w.hasNewestBaseLocked() ||
+		w.footprint.hasUnsavedTruncation || uint64(w.status.Size) >= f.newest.Attributes.Size {
+		return false
+	}
+	_, decision := f.saves.findForeignRanges(w.footprint, w.status.Base.ID, f.getNewestIDLocked())
+	return decision == mergeMissedSaves
+}
+
+// mergeRecipientGrowth runs before h reports its size. A write at the earlier end would replace the recipient's bytes.
+func (h *Handle) mergeRecipientGrowth(ctx context.Context, w *workingCopy) error {
+	f := h.file
+	mayMergeLocked := func() bool { return w.followsRecipientLocked() && !w.hasNewestBaseLocked() }
+	if !h.usesDirectIO || h.sharesCopy || !evaluate(f, mayMergeLocked) {
+		return nil
+	}
+	defer f.SynchronizeViews(ctx)
+	return w.runExclusively(ctx, func() error {
+		if !evaluate(f, w.canMergeRecipientGrowthLocked) {
+			return nil
+		}
+		if err := w.comparePages(ctx); err != nil {
+			return err
+		}
+		if err := f.lockSaves(ctx); err != nil {
+			return err
+		}
+		defer f.saveMu.unlock()
+		return f.retryOnNewest(ctx, func() error {
+			if !evaluate(f, w.canMergeRecipientGrowthLocked) {
+				return nil
+			}
+			return w.mergeDisjointSaves(ctx)
+		})
+	})
+}

@@ -21,3 +21,18 @@ for mode in "wb", "ab", "w+b":
         else:
             print(size, file.seek(0, os.SEEK_END))`))
 }
+
+func TestTrailerAfterAHeaderUpdateFollowsTheBodyOfATool(t *testing.T) {
+	f := newFixture(t, startCluster(t))
+	runShell(t, f.a, `python3 -c "$1"`, `
+import os, subprocess
+for name in "seek", "fstat":
+    with open(name, "wb", buffering=0) as file:
+        file.write(b"head")
+        subprocess.run(f"printf body | dd of={name} bs=4 seek=1 conv=notrunc status=none", shell=True, check=True)
+        os.pwrite(file.fileno(), b"HEAD", 0)
+        size = file.seek(0, os.SEEK_END) if name == "seek" else os.fstat(file.fileno()).st_size
+        os.pwrite(file.fileno(), b"end", size)`)
+	require.Equal(t, "HEADbodyend", loadFile(t, f.b+"/seek"))
+	require.Equal(t, "HEADbodyend", loadFile(t, f.b+"/fstat"))
+}
