@@ -82,3 +82,34 @@ func TestSaveGivesEIOIfCopiesLostDuringItsCommitCannotBeRestored(t *testing.T) {
 		require.Equal(t, syscall.EIO, fserr.ToErrno(err))
 	}
 }
+
+func TestWaitForCopiesAfterACommitDoesNotStopTheHorizon(t *testing.T) {
+	cluster := newFakeCluster()
+	store, blocks := newTestStore(t, cluster, 1), &unavailableBlocks{fakeCluster: cluster}
+	blocks.isAvailable.Store(true)
+	defer blocks.isAvailable.Store(true)
+	cluster.waitsForOutage.Store(true)
+	store.options.Blocks = unconfirmedBlocks{blocks}
+	store.options.Metadata = delayedCommitCluster{cluster, sync.OnceFunc(func() { blocks.isAvailable.Store(false) })}
+	writer, data, result := store.openWriter(testInode), makeData(1, 100), make(chan error, 1)
+	store.write(writer, data, 0)
+	go func() {
+		_, err := writer.Save(t.Context(), SaveOptions{})
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return blocks.failureCount.Load() > 0 }, waitTimeout, pollPeriod)
+	require.Eventually(t, func() bool {
+		store.recordHolds()
+		return cluster.advanceFence()
+	}, waitTimeout, pollPeriod)
+	blocks.isAvailable.Store(true)
+	require.NoError(t, <-result)
+	store.requireSaved(testInode, data)
+}
+
+// unconfirmedBlocks confirms the copies of no block.
+type unconfirmedBlocks struct{ *unavailableBlocks }
+
+func (unconfirmedBlocks) CheckCopies(_ context.Context, hashes []block.Hash) []bool {
+	return make([]bool, len(hashes))
+}

@@ -101,19 +101,25 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 		pin.Release()
 		return nil, err
 	}
+	var successor *openVersion
 	if err == nil {
-		err = plan.confirmCommittedBlocks(ctx, checkTime)
+		// A hold can now replace the pin, which would end the session during a long wait for copies.
+		successor = plan.base.openSuccessor(NewVersion(state, pin.Epoch()), pin)
+		if err = plan.confirmCommittedBlocks(ctx, checkTime); err != nil {
+			successor.release()
+		}
+	} else {
+		pin.Release()
 	}
 
 	w.mu.Lock()
 	if err != nil {
 		defer w.mu.Unlock()
-		pin.Release()
 		w.failLocked(err)
 		return nil, w.err
 	}
 	w.store.metrics.commits.Inc()
-	saved := NewVersion(state, pin.Epoch())
+	saved := successor.Version
 	w.reservation.recordCommit(saved)
 	// Another client's append moves this writer's bytes to higher offsets.
 	keepsBytes := plan.parentID == w.version.ID
@@ -124,7 +130,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 		w.keepReplacedContentLocked()
 	}
 	defer plan.base.retain().release()
-	tail := w.resetWithTailLocked(plan.base.openSuccessor(saved, pin), keepsBytes, plan.size)
+	tail := w.resetWithTailLocked(successor, keepsBytes, plan.size)
 	w.mu.Unlock()
 	w.protectTail(ctx, tail)
 	return &SaveResult{Version: saved, State: state, ParentID: plan.parentID, DiscardedID: plan.discardedID}, nil
