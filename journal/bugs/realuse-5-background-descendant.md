@@ -9,6 +9,9 @@
 - **Fixed with fork events:** with `O_CLOEXEC`, as in Python, the exit of the process in between sends the mount no request. So the mount
   opens a dummy perf event on each CPU, and keeps the creator of each process (`procfs/fork_tree.go`). The kernel writes that record before
   the child runs, and a query reads the rings first, so nothing is inferred. After an overflow, only running processes keep their records.
+- **Gaps of that fix,** found by an independent model that tested it, and fixed: the records were not consulted if the shell exited during the
+  tool's open (forks-1); the bound of 256 generations dropped the nearest ancestors too (forks-2); and a later process with the id of an
+  exited opener counted as the writer (forks-4). Without fork events, the last remains for its living descendants.
 - **Rejected:** the netlink process connector works only in the initial PID, user and network namespaces.
 - **Cost:** one thread, and a descriptor and 68 KiB per CPU. The kernel writes 32 bytes for each start and exit of a thread.
 - **Remains:** mounts without `CAP_PERFMON` or `CAP_SYS_ADMIN` or with a boottime offset, forks on a CPU that came online later, and forks

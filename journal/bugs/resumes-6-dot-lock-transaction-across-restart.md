@@ -5,7 +5,7 @@
   mount's commit.
 - **Cause:** the lock's `rmdir` reaches the successor, and the stopping mount has the working copy.
 - **Fix:** before the journal's `unlink` and the lock's `rmdir`, the successor calls `fsync` on the caller's descriptors of the database in
-  the stopping mount, through `pidfd_getfd`.
+  the stopping mount, through `pidfd_getfd`. The first fix required a saved header, and so missed a database's first transaction (forks-3).
 - **Limit:** that needs the permission to trace the caller, which Yama can deny to a mount of a user other than root.
 - **Cost:** while a stopping mount writes any file, those two calls each scan `/proc/PID/fd`.
 - **Test:** `TestUnsynchronizedDotLockTransactionAcrossARestart`.

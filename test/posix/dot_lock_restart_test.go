@@ -8,11 +8,19 @@ import (
 )
 
 func TestUnsynchronizedDotLockTransactionAcrossARestart(t *testing.T) {
+	for name, statements := range map[string]string{
+		"existing": "create table t(a); begin immediate", "new": "begin immediate; create table t(a)",
+	} {
+		t.Run(name, func(t *testing.T) { checkDotLockCommitAfterRestart(t, statements) })
+	}
+}
+
+func checkDotLockCommitAfterRestart(t *testing.T, statements string) {
 	requireRoot(t)
 	f := newFixture(t, startCluster(t))
 	program := startSteppedProgram(t, "/", `
 database = sqlite3.connect(f"file:{sys.argv[1]}/db?vfs=unix-dotfile", uri=True, isolation_level=None)
-database.executescript("create table t(a); pragma synchronous = off; begin immediate; insert into t values(1)")
+database.executescript("pragma synchronous = off; `+statements+`; insert into t values(1)")
 send_line("inserted")
 wait_for_resume()
 database.execute("commit")

@@ -10,7 +10,8 @@ import (
 func TestHandOffToOrphans(t *testing.T) {
 	runCases(t, startCluster(t),
 		testBackgroundToolExtendsUnsavedBytes, testUnrelatedOrphanReadsSavedVersion, testUnrelatedSessionIsNoRecipient,
-		testOrphanFromBeforeTheLastWriteReadsSavedVersion)
+		testOrphanFromBeforeTheLastWriteReadsSavedVersion, testShellExitsDuringTheOpenOfItsTool,
+		testReusedIDOfAnOpenerGivesNoHandOff)
 }
 
 const writeHeader = `os.write(table := os.open("table", os.O_WRONLY | os.O_TRUNC), b"header\n")`
@@ -88,4 +89,49 @@ signal.pause()`)
 	writer.resumeProgram()
 	writer.waitForExit()
 	require.Equal(t, []string{"old", "header\n"}, []string{line, loadFile(t, f.b+"/table")})
+}
+
+func testShellExitsDuringTheOpenOfItsTool(t *testing.T, f fixture) {
+	requireRoot(t)
+	saveFile(t, f.a+"/table", "old\n")
+	require.Equal(t, "header\n", runShell(t, f.a, `python3 -c "$1"`, "import os, subprocess\n"+writeHeader+`
+lines = set()
+for _ in range(300):
+    # The tool's first line ends the shell, which is reaped during the tool's further opens.
+    shell = subprocess.Popen("cat" + " table" * 5 + " & read -r line", shell=True, text=True,
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    lines.add(shell.stdout.readline())
+    shell.stdin.close()
+    shell.wait()
+    lines.update(shell.stdout)
+print(*lines, end="")`))
+}
+
+func testReusedIDOfAnOpenerGivesNoHandOff(t *testing.T, f fixture) {
+	requireRoot(t)
+	saveFile(t, f.a+"/table", "old\n")
+	program := startSteppedProgram(t, f.a, `
+written, reaped = os.pipe(), os.pipe()
+opener = ctypes.c_int(os.fork())
+if opener.value == 0:
+    table = os.open("table", os.O_RDWR)
+    if os.fork() == 0:
+        os.read(reaped[0], 1)
+        os.write(table, b"new\n")
+        os.write(written[1], b"\n")
+        signal.pause()
+    os._exit(0)
+os.wait()
+os.write(reaped[1], b"\n")
+os.read(written[0], 1)
+time.sleep(0.05)  # Start times have a resolution of 10 ms.
+SYS_CLONE3 = 435
+arguments = (ctypes.c_uint64 * 10)(0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(opener), 1)
+child = ctypes.PyDLL(None).syscall(SYS_CLONE3, arguments, ctypes.c_size_t(ctypes.sizeof(arguments)))
+if child == 0:
+    os.execlp("sh", "sh", "-c", "cat table; (sleep 0.1; cat table) &")
+assert child == opener.value, child
+signal.pause()`)
+	program.requireLine("old")
+	program.requireLine("old")
 }

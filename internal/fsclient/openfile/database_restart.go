@@ -43,7 +43,7 @@ func (h *Handle) checkEarlierMountAtOpen(ctx context.Context) error {
 // checkEarlierMountAtDotLock fails with ENOLCK if thread's process has opened the SQLite database of entry through a
 // replaced mount. That mount would not notice the dot lock, and so would not refresh its working copy.
 func (t *Table) checkEarlierMountAtDotLock(ctx context.Context, thread procfs.ThreadID, entry directoryEntry) error {
-	inode, err := t.findDatabaseOfEarlierMount(ctx, thread, entry)
+	inode, err := t.findDatabaseOfEarlierMount(ctx, thread, entry, false)
 	if inode == 0 {
 		return err
 	}
@@ -52,9 +52,9 @@ func (t *Table) checkEarlierMountAtDotLock(ctx context.Context, thread procfs.Th
 }
 
 // findDatabaseOfEarlierMount returns the inode of entry if that is an SQLite database which thread's process has opened
-// through a replaced mount, and otherwise 0.
+// through a replaced mount, and otherwise 0. A database is empty until its first transaction is saved.
 func (t *Table) findDatabaseOfEarlierMount(
-	ctx context.Context, thread procfs.ThreadID, entry directoryEntry,
+	ctx context.Context, thread procfs.ThreadID, entry directoryEntry, acceptsEmptyFile bool,
 ) (ids.Inode, error) {
 	registry := t.lockHolders.registry
 	if registry == nil || thread == 0 {
@@ -67,6 +67,9 @@ func (t *Table) findDatabaseOfEarlierMount(
 	device, err := registry.getDevice()
 	if err != nil || !procfs.HasFileOfReplacedMount(thread, device, uint64(state.GetInode()), entry.name) {
 		return 0, err
+	}
+	if acceptsEmptyFile && state.Attributes.Size == 0 {
+		return state.GetInode(), nil
 	}
 	f := t.AcquireFile(state)
 	defer f.Release()
@@ -86,7 +89,7 @@ func (t *Table) saveDatabaseInPredecessor(
 	if !isLockName || registry == nil || len(*registry.predecessorFiles.Load()) == 0 {
 		return nil
 	}
-	inode, err := t.findDatabaseOfEarlierMount(ctx, thread, directoryEntry{directory, databaseName})
+	inode, err := t.findDatabaseOfEarlierMount(ctx, thread, directoryEntry{directory, databaseName}, true)
 	if inode == 0 {
 		return err
 	}

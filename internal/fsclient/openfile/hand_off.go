@@ -97,8 +97,15 @@ func (f *File) findAncestorWriters(
 		isTemporaryFile := h.isCreator && h.flags&(syscall.O_ACCMODE|syscall.O_EXCL) == syscall.O_RDWR|syscall.O_EXCL
 		for _, holder := range slices.Compact([]procfs.ThreadID{h.openerProcess, procfs.FindProcess(h.getLastUser())}) {
 			index := slices.Index(ancestry, holder)
-			if isRecipient(writerFacts{index, isTemporaryFile, c.lastEdit}, getStart) ||
-				index < 0 && procfs.FindBranchStart(holder, presentAncestry...).IsAfter(c.lastEdit) {
+			var holderStart, childStart procfs.Instant
+			isHandedOff := isRecipient(writerFacts{index, isTemporaryFile, c.lastEdit}, getStart)
+			if index != 0 { // A process in between may have exited, even since ListAncestry.
+				holderStart, childStart = procfs.FindBranchStarts(holder, presentAncestry...)
+				isHandedOff = isHandedOff || childStart.IsAfter(c.lastEdit)
+			}
+			openTick := h.openTick.Load()
+			isReusedID := holder == h.openerProcess && openTick != 0 && holderStart.Tick > openTick
+			if isHandedOff && !isReusedID {
 				handOffs = append(handOffs, c.handOff)
 				break
 			}

@@ -59,6 +59,8 @@ type Handle struct {
 	openerUseTime atomic.Int64
 	// lastCloser is the thread of the last Flush, or 0 if the handle was used since.
 	lastCloser atomic.Uint32
+	// openTick is procfs.ReadTick at the end of a writable open, or 0.
+	openTick atomic.Int64
 	// These are set by the first Flush, by the start of Close, and by the first lock call.
 	isFlushed, isClosing, hasRequestedLock atomic.Bool
 	// usesDotLock is set once the handle's process has created the dot lock of its SQLite database.

@@ -37,6 +37,7 @@ func (a *writerAncestries) addHandle(h *Handle) {
 	if !h.IsWritable() || h.openerProcess == 0 {
 		return
 	}
+	h.openTick.Store(procfs.ReadTick())
 	slot := &a.cache[h.openerProcess%ancestryCacheSlotCount]
 	cached := slot.Load()
 	if cached == nil || cached.process != h.openerProcess || time.Since(cached.readTime) > ancestryCacheTTL {

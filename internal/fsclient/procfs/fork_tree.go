@@ -131,11 +131,22 @@ func (t *forkTree) addForkLocked(event forkEvent) {
 	}
 	instant := Instant{Tick: event.bootTimeNs / nanosecondsPerTick, LastID: event.child}
 	parent := t.nodes[event.parent]
-	if parent == nil || parent.depth >= maxForkDepth {
+	if parent == nil {
 		parent = &forkNode{process: event.parent, instant: instant}
-		t.nodes[event.parent] = parent
+	} else if parent.depth >= maxForkDepth {
+		parent = parent.copyWithDepth(maxForkDepth / 2)
 	}
+	t.nodes[event.parent] = parent
 	t.nodes[event.child] = &forkNode{event.child, instant, parent, parent.depth + 1}
+}
+
+// copyWithDepth returns a copy of n with only its nearest depth ancestors.
+func (n *forkNode) copyWithDepth(depth int) *forkNode {
+	copied := &forkNode{process: n.process, instant: n.instant, depth: depth}
+	if depth > 0 {
+		copied.parent = n.parent.copyWithDepth(depth - 1)
+	}
+	return copied
 }
 
 // findNode returns nil if process has no record.
@@ -146,24 +157,27 @@ func (t *forkTree) findNode(process ThreadID) *forkNode {
 	return t.nodes[process]
 }
 
-// FindBranchStart returns the start of the child of ancestor that is one of processes, or from which one was forked,
-// even through processes that have exited. It returns the zero Instant if WatchForks has recorded no such child.
-func FindBranchStart(ancestor ThreadID, processes ...ThreadID) Instant {
+// FindBranchStarts finds the child of ancestor that is one of processes, or from which one was forked, even through
+// processes that have exited. Each result is the zero Instant if WatchForks has not recorded it.
+func FindBranchStarts(ancestor ThreadID, processes ...ThreadID) (ancestorStart, childStart Instant) {
 	forks.mu.Lock()
 	defer forks.mu.Unlock()
 	forks.readRingsLocked()
 	for _, process := range processes {
 		for node := forks.nodes[process]; node != nil && node.parent != nil; node = node.parent {
 			if node.parent.process == ancestor {
-				return node.instant
+				if node.parent.parent != nil {
+					ancestorStart = node.parent.instant
+				}
+				return ancestorStart, node.instant
 			}
 		}
 	}
-	return Instant{}
+	return Instant{}, Instant{}
 }
 
 // excludesAdoption reports whether the recorded forks show that child is no orphan of a or of its descendants,
-// given that FindBranchStart does not link them: its present parent created it, or its ancestry is recorded back to
+// given that FindBranchStarts does not link them: its present parent created it, or its ancestry is recorded back to
 // a process that is older than a.
 func (a Ancestor) excludesAdoption(child processStatus) bool {
 	node := forks.findNode(child.id)

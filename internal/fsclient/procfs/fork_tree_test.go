@@ -71,6 +71,7 @@ func TestForkTreeBoundsAChainOfExitedParents(t *testing.T) {
 		tree.rings[0].writeRecord(unix.PERF_RECORD_FORK, parent, parent+1, int64(parent))
 		ancestry := tree.listAncestry(parent + 1)
 		require.Equal(t, parent, ancestry[1])
+		require.Greater(t, len(ancestry), min(int(parent), maxForkDepth/2))
 		require.LessOrEqual(t, len(ancestry), maxForkDepth+1)
 	}
 }

@@ -48,9 +48,12 @@ func ReadInstant() (instant Instant) {
 		lastID, _ := strconv.ParseUint(string(line[bytes.LastIndexByte(line, ' ')+1:]), 10, 32)
 		instant.LastID = ThreadID(lastID)
 	}
-	instant.Tick = readBootTimeNs() / nanosecondsPerTick
+	instant.Tick = ReadTick()
 	return instant
 }
+
+// ReadTick returns the present Instant.Tick.
+func ReadTick() int64 { return readBootTimeNs() / nanosecondsPerTick }
 
 func readBootTimeNs() int64 {
 	var now unix.Timespec

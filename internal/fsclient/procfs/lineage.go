@@ -129,8 +129,8 @@ func (a Ancestor) mayHaveDescendant(thread ThreadID, isInJob func(orphan process
 	child := readStatus(thread)
 	for depth := 0; a.Process != 0 && child.id != 0 && depth < maxAncestryLength; depth++ {
 		parent := readStatus(child.parent)
-		if child.id == a.Process || FindBranchStart(a.Process, child.id).IsAfter(a.Start) ||
-			a.mayHaveOrphan(child, parent, isInJob) {
+		_, branchStart := FindBranchStarts(a.Process, child.id)
+		if child.id == a.Process || branchStart.IsAfter(a.Start) || a.mayHaveOrphan(child, parent, isInJob) {
 			return true
 		}
 		child = parent
