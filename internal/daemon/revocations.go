@@ -10,13 +10,14 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
 )
 
 // A backup lacks the revocations that followed it. So every server keeps them in a file
 // beside its credentials, enforces them from its start, and reports them to a restored
 // cluster. The file has the fingerprint of the authority, and then one name per line.
 
-const revocationSaveInterval = time.Second
+const revocationRetryInterval = time.Second
 
 // persistRevocations loads the revoked names, and saves new ones until ctx ends.
 func (p *process) persistRevocations(ctx context.Context) error {
@@ -28,19 +29,27 @@ func (p *process) persistRevocations(ctx context.Context) error {
 	if lines := strings.Split(strings.TrimSuffix(string(contents), "\n"), "\n"); lines[0] == authority {
 		p.endpoint.AddRevokedNames(lines[1:])
 	}
-	savedCount := len(p.endpoint.ListRevokedNames())
+	savedCount := p.endpoint.RevokedNameCount.Load()
+	var attemptedCount watch.Value[int]
+	attemptedCount.Store(savedCount)
+	p.endpoint.WaitForRevocationSave = func(ctx context.Context) {
+		nameCount := p.endpoint.RevokedNameCount.Load()
+		_, _ = attemptedCount.WaitUntil(ctx, func(count int) bool { return count >= nameCount })
+	}
 	go func() {
-		for ctxtime.Sleep(ctx, revocationSaveInterval) {
+		hasUnsavedNames := func(count int) bool { return count > savedCount }
+		for ctx.Err() == nil {
+			if _, err := p.endpoint.RevokedNameCount.WaitUntil(ctx, hasUnsavedNames); err != nil {
+				return
+			}
 			names := p.endpoint.ListRevokedNames()
-			if len(names) == savedCount {
-				continue
-			}
-			text := authority + "\n" + strings.Join(names, "\n") + "\n"
-			if err := durablefile.Write(path, []byte(text), 0o600); err != nil {
+			err := durablefile.Write(path, []byte(authority+"\n"+strings.Join(names, "\n")+"\n"), 0o600)
+			if attemptedCount.Store(len(names)); err == nil {
+				savedCount = len(names)
+			} else {
 				p.logger.Warn("cannot save the revoked names", "error", err)
-				continue
+				ctxtime.Sleep(ctx, revocationRetryInterval)
 			}
-			savedCount = len(names)
 		}
 	}()
 	return nil

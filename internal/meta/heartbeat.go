@@ -59,6 +59,8 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		RevokedNames:    n.listUnloggedRevocations(current.Record()),
 		KnownMapVersion: uint64(current.Version()),
 		WaitNanoseconds: int64(heartbeatWait),
+
+		RegisteredNodeId: n.registeredNodeID,
 	})
 	if fserr.Is(err, fserr.Invalid) {
 		// A removed node still needs the map, to transfer the leadership of its groups.
@@ -68,7 +70,16 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		return err
 	}
 	defer n.hasMapOfLeader.Store(true)
-	return n.client.ApplyMap(response.Map)
+	if err := n.client.ApplyMap(response.Map); err != nil || nodeID != 0 {
+		return err
+	}
+	// The last record at this address is the one that has accepted the heartbeat, even if it is removed by now.
+	for _, node := range n.client.Map().Record().GetMetadata().GetNodes() {
+		if node.Address == n.options.Address && node.Name == n.options.Name {
+			n.registeredNodeID = node.Id
+		}
+	}
+	return nil
 }
 
 func (n *Node) buildDiskReport() *controlpb.MetadataDiskReport {

@@ -91,6 +91,8 @@ type Node struct {
 	previousMembership membership
 	// verifiedRaftClusterID is the Raft cluster of the metadata to which the endpoint is bound, or 0 if unknown.
 	verifiedRaftClusterID watch.Value[uint64]
+	// registeredNodeID is MetadataHeartbeatRequest.RegisteredNodeId. Only runHeartbeats uses it.
+	registeredNodeID uint32
 	// hasMapOfLeader is set once the control leader has answered a heartbeat.
 	hasMapOfLeader atomic.Bool
 	// membershipFileError holds a string, which is empty unless the last write failed.

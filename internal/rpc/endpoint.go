@@ -11,6 +11,7 @@
 package rpc
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
@@ -48,6 +49,11 @@ type Endpoint struct {
 	Incarnation watch.Value[Incarnation]
 	// StoredIncarnation is the record beside the credentials at the start of the process.
 	StoredIncarnation StoredIncarnation
+	// RevokedNameCount holds the length of ListRevokedNames.
+	RevokedNameCount watch.Value[int]
+	// WaitForRevocationSave returns once the process has tried to store its revoked names, or when ctx
+	// ends. It is nil if the process does not store them.
+	WaitForRevocationSave func(ctx context.Context)
 
 	tlsConfig *tls.Config
 	// clusterTag is a hash of the id given to BindCluster, or 0 before that.
@@ -86,6 +92,7 @@ func (e *Endpoint) AddRevokedNames(names []string) {
 		revokedNames[name] = true
 	}
 	e.revokedNames.Store(&revokedNames)
+	e.RevokedNameCount.Store(len(revokedNames))
 }
 
 // ListRevokedNames returns the revoked names in ascending order.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -109,10 +110,12 @@ func (e *mapEditor) registerMetadata(
 	node := findMetadataNode(e.next.Metadata, request)
 	// The commit that added the node may have been lost. An id is an index, so such nodes return in order.
 	isForgotten := followsLoss && int(request.NodeId) == len(e.next.Metadata.Nodes)+1
-	if request.NodeId != 0 && node == nil && !isForgotten {
+	registered := e.next.Metadata.FindNode(request.RegisteredNodeId)
+	isRemoved := registered.GetState() == stateRemoved && registered.GetAddress() == request.Address
+	if (request.NodeId != 0 || isRemoved) && node == nil && !isForgotten {
 		return nil, fserr.New(fserr.Invalid,
 			"metadata node %d was removed; once 'vulcan status' is healthy, stop it, or give it a new data directory",
-			request.NodeId)
+			cmp.Or(request.NodeId, request.RegisteredNodeId))
 	}
 	for _, other := range e.next.Metadata.Nodes {
 		if other != node && other.Name == request.Name && other.State != stateRemoved {

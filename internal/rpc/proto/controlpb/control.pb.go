@@ -1375,8 +1375,10 @@ type MetadataHeartbeatRequest struct {
 	RevokedNames []string `protobuf:"bytes,11,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	// The node's view of the groups in which it follows a leader, which may be unable to reach the control leader.
 	FollowedGroups []*GroupReport `protobuf:"bytes,15,rep,name=followed_groups,json=followedGroups,proto3" json:"followed_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The id that this process has in the map while node_id is 0. After its removal, it must not register again.
+	RegisteredNodeId uint32 `protobuf:"varint,20,opt,name=registered_node_id,json=registeredNodeId,proto3" json:"registered_node_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MetadataHeartbeatRequest) Reset() {
@@ -1491,6 +1493,13 @@ func (x *MetadataHeartbeatRequest) GetFollowedGroups() []*GroupReport {
 		return x.FollowedGroups
 	}
 	return nil
+}
+
+func (x *MetadataHeartbeatRequest) GetRegisteredNodeId() uint32 {
+	if x != nil {
+		return x.RegisteredNodeId
+	}
+	return 0
 }
 
 // MetadataDiskReport is the condition of a metadata node's disk.
@@ -2084,7 +2093,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x10recovery_version\x18\b \x01(\x04R\x0frecoveryVersion\"p\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
-	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\x88\x04\n" +
+	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xb6\x04\n" +
 	"\x18MetadataHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2098,7 +2107,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x04disk\x18\n" +
 	" \x01(\v2\".vulcan.control.MetadataDiskReportR\x04disk\x12#\n" +
 	"\rrevoked_names\x18\v \x03(\tR\frevokedNames\x12D\n" +
-	"\x0ffollowed_groups\x18\x0f \x03(\v2\x1b.vulcan.control.GroupReportR\x0efollowedGroups\"\x9e\x03\n" +
+	"\x0ffollowed_groups\x18\x0f \x03(\v2\x1b.vulcan.control.GroupReportR\x0efollowedGroups\x12,\n" +
+	"\x12registered_node_id\x18\x14 \x01(\rR\x10registeredNodeId\"\x9e\x03\n" +
 	"\x12MetadataDiskReport\x12'\n" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x15\n" +
 	"\x06is_low\x18\x02 \x01(\bR\x05isLow\x12\x17\n" +

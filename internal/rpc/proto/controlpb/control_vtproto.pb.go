@@ -403,6 +403,7 @@ func (m *MetadataHeartbeatRequest) CloneVT() *MetadataHeartbeatRequest {
 	r.WaitNanoseconds = m.WaitNanoseconds
 	r.NewestFormat = m.NewestFormat
 	r.Disk = m.Disk.CloneVT()
+	r.RegisteredNodeId = m.RegisteredNodeId
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -1226,6 +1227,9 @@ func (this *MetadataHeartbeatRequest) EqualVT(that *MetadataHeartbeatRequest) bo
 				return false
 			}
 		}
+	}
+	if this.RegisteredNodeId != that.RegisteredNodeId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2600,6 +2604,13 @@ func (m *MetadataHeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RegisteredNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegisteredNodeId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.FollowedGroups) > 0 {
 		for iNdEx := len(m.FollowedGroups) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.FollowedGroups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3666,6 +3677,9 @@ func (m *MetadataHeartbeatRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RegisteredNodeId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RegisteredNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7064,6 +7078,25 @@ func (m *MetadataHeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredNodeId", wireType)
+			}
+			m.RegisteredNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegisteredNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,40 @@
+package operations
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+func TestRevocationSurvivesAnImmediateKillAndRestore(t *testing.T) {
+	f := startFixture(t, 3)
+	configPath := f.joinClient("stolen")
+	backupPath, _ := f.createBackup()
+	f.RequireCommand("certificate", "revoke", "stolen", "--yes")
+	require.NoError(t, f.KillNodes(f.Nodes))
+	f.restoreBackup(backupPath)
+	f.waitUntil("the client is refused", func() bool {
+		return strings.Contains(f.RunCommand("ls", "/", "--config", configPath).Stderr, "is revoked")
+	})
+}
+
+func TestMetadataNodeThatIsRemovedBeforeItsFirstReplicaStaysRemoved(t *testing.T) {
+	f := startFixture(t, 3)
+	added, err := f.Grow(localcluster.Spec{Meta: localcluster.Tier{Count: 4}, Storage: localcluster.Tier{Count: 3}})
+	require.NoError(t, err)
+	f.startNodes(added)
+	name := added[0].Name
+	f.waitUntil("the node is drained", func() bool {
+		return f.RunCommand("node", "drain", name, "--wait").ExitCode == 0
+	})
+	f.RequireCommand("node", "remove", name)
+	f.waitUntil("the node's heartbeat is refused", func() bool {
+		require.NotContains(t, f.listNodes(), name)
+		log, err := os.ReadFile(f.GetLogPath(added[0]))
+		return err == nil && strings.Contains(string(log), "was removed")
+	})
+}
