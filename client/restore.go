@@ -149,6 +149,8 @@ func (t *treeRestore) checkOrigin(revision Revision) error {
 
 func (t *treeRestore) resolveChosenInstant(ctx context.Context, path string) (treeNode, error) {
 	switch at := t.options.At; {
+	case path == "":
+		return treeNode{}, syscall.ENOENT
 	case t.options.Revision != "" || !t.options.Since.IsZero():
 		return treeNode{}, errors.New("the option At excludes Revision and Since")
 	case at.After(time.Now()) || at.Before(time.Unix(0, 0)):

@@ -40,7 +40,7 @@ removed, they are listed, each with the time for --at, and the exit code is 3.` 
   vulcan restore /runs/42/samples.csv --revision 8195.3 --to /runs/42/samples.old
   vulcan restore /runs/42 --at "2027-01-07 13:52:00" --to /runs/42.old
   vulcan restore /runs/42 --at 2h --merge --dry-run`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MatchAll(cobra.ExactArgs(1), checkRestoreFlags),
 		RunE: global.withFileService(func(ctx context.Context, cluster fileService, arguments []string) error {
 			if maxAge != 0 {
 				options.Since = time.Now().Add(-maxAge)
@@ -61,6 +61,16 @@ removed, they are listed, each with the time for --at, and the exit code is 3.` 
 	command.MarkFlagsMutuallyExclusive("at", "revision")
 	command.MarkFlagsMutuallyExclusive("at", "deleted-within")
 	return command
+}
+
+// checkRestoreFlags refuses the values that client.RestoreOptions treats as absent, which would overwrite PATH.
+func checkRestoreFlags(command *cobra.Command, _ []string) error {
+	for name, zeroValue := range map[string]string{"revision": "", "to": "", "deleted-within": "0s"} {
+		if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == zeroValue {
+			return fmt.Errorf("--%s must not be %q", name, zeroValue)
+		}
+	}
+	return nil
 }
 
 const instantFormats = `RFC 3339, local "YYYY-MM-DD HH:MM:SS", or an age such as 90m`

@@ -163,6 +163,7 @@ func (r Reader) GetPastInode(request *namespacepb.GetPastInodeRequest) (*namespa
 	}
 	if inode.FirstSavedNs != 0 && (request.TimeNs < inode.FirstSavedNs || request.IsBeforeUpgrade) {
 		state.Version, attributes.Size, overwritten = makeVersion(nil, 0), 0, nil
+		attributes.MtimeNs = min(attributes.MtimeNs, request.TimeNs) // The first save keeps no earlier mtime.
 	}
 	return &namespacepb.GetPastInodeResponse{
 		State: state, IsOverwritten: overwritten != nil, PermissionsEndNs: cmp.Or(pastEndNs, math.MaxInt64),

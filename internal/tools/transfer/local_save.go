@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"syscall"
 	"time"
 
@@ -26,6 +27,11 @@ import (
 const checksumXattr = "user.vulcan.copy_checksum"
 
 func (v localVolume) SaveCopy(ctx context.Context, file filecopy.File, contents io.Reader) (int64, error) {
+	v, release, err := v.acquireDescriptor()
+	if err != nil {
+		return 0, err
+	}
+	defer release()
 	if parent, _ := path.Split(file.Path); v.directory == nil && parent != "" {
 		bound, err := v.openDirectory(parent)
 		if err != nil {
@@ -37,9 +43,12 @@ func (v localVolume) SaveCopy(ctx context.Context, file filecopy.File, contents 
 	// The rename below would replace a device such as /dev/null.
 	if existing, err := v.Stat(ctx, file.Path); err == nil && !existing.Mode().IsRegular() {
 		return 0, fmt.Errorf("%q exists with the mode %s, and is not a regular file", file.Path, existing.Mode())
+	} else if err == nil && file.IsArgument && isStandardStream(existing) {
+		if _, err := v.Readlink(ctx, file.Path); err == nil { // The link may be /dev/stdout.
+			return 0, fmt.Errorf("%q is a link to a standard stream; use 'vulcan cat'", file.Path)
+		}
 	}
 	save := localSave{File: file, volume: v, temporaryPath: newTemporaryPath(file.Path)}
-	var err error
 	save.temporary, err = os.OpenFile(v.getBoundPath(save.temporaryPath), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return 0, v.restorePaths(err)
@@ -50,6 +59,13 @@ func (v localVolume) SaveCopy(ctx context.Context, file filecopy.File, contents 
 		_ = v.Remove(ctx, save.temporaryPath) // err is the failure to report.
 	}
 	return byteCount, v.restorePaths(err)
+}
+
+func isStandardStream(info fs.FileInfo) bool {
+	return slices.ContainsFunc([]*os.File{os.Stdin, os.Stdout, os.Stderr}, func(stream *os.File) bool {
+		streamInfo, err := stream.Stat()
+		return err == nil && os.SameFile(info, streamInfo)
+	})
 }
 
 // localSave is one SaveCopy of a localVolume.

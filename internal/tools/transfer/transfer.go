@@ -136,7 +136,7 @@ func copyPaths(
 			}
 			target := destination
 			if name := path.Base(source); isIntoDirectory {
-				if name == ".." {
+				if name == ".." || name == "/" {
 					name = "."
 				}
 				// path.Join would apply ".." before symbolic links.
