@@ -1,8 +1,8 @@
-# A configured `../data` ignored a symbolic link to the configuration directory
+# A configured `../data` ignores a symbolic link to the configuration directory
 
 - **Found by** a model that read the code.
 - **Symptom.** One file named two data directories, depending on the path through which it was loaded.
 - **Cause.** `filepath.Join` removes `..` lexically.
-- **Fix.** The path is resolved as by the kernel. If only the lexical path exists, it stays in use, so that an upgraded node keeps its data. If both exist and differ, loading fails.
-- **Cost.** That error needs an edit of the configuration.
-- **Test.** `TestLoadResolvesParentOfASymlinkedDirectory`
+- **Failed attempt.** Resolving the path as the kernel does, unless only the lexical one exists. A model that tested this started an upgraded node before its disk was mounted: it rebuilt its data at the other path. That was worse, so it was reverted.
+- **Still open.** Always resolving the link would move the data directory of upgraded nodes, and refusing such paths would stop them.
+- **Test.** `TestLoadResolvesParentOfASymlinkedDirectory`, an expected failure.

@@ -11,8 +11,11 @@ destination, and then opens the source.
 the mount resolves its arguments. If one names the same entry through another Vulcan mount, the removal gives `EBUSY`.
 
 **Still open** for other programs, such as Python's `shutil.move`: their requests equal those of an intended copy and removal.
-The check also misses a source behind a symbolic link in the destination's mount, and one whose mount does not answer within 5 s.
+The check also misses a source behind a symbolic link in the destination's mount, one whose mount does not answer within 5 s,
+and, in a container, a relative one with an absolute link. A model that tested the fix found three more gaps, which are closed: `root_squash`,
+absolute paths with such links, and nested mounts.
 
 **Cost:** One read of `/proc` per removal. For `mv`, also one of its mount table.
 
-**Test:** `TestNodeSelection/MoveOntoItselfThroughTwoMounts`. `LibraryMoveOntoItselfThroughTwoMounts` is expected to fail.
+**Test:** `TestNodeSelection/MoveOntoItselfThroughTwoMounts`, `MoveOntoItselfFromANestedMountOrInAContainer` and
+`TestMoveOntoItselfFromARootSquashMountIsRefused`. `LibraryMoveOntoItselfThroughTwoMounts` is expected to fail.

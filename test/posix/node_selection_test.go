@@ -17,6 +17,7 @@ func TestNodeSelection(t *testing.T) {
 		testStatOfALockedFileKeepsTheDescriptorPath,
 		testReadersOfACopiedDatabaseSeeItsFirstCommit,
 		testMoveOntoItselfThroughTwoMounts,
+		testMoveOntoItselfFromANestedMountOrInAContainer,
 		testLibraryMoveOntoItselfThroughTwoMounts,
 		testMoveBetweenTwoMountsReplacesOtherEntries,
 		testBindMountBelowARemotelyRenamedDirectory,

@@ -74,9 +74,7 @@ func Load(path string) (*File, error) {
 	}
 	for _, field := range file.listPathFields() {
 		if *field != "" && !filepath.IsAbs(*field) {
-			if *field, err = resolveRelativePath(filepath.Dir(path), *field); err != nil {
-				return nil, fmt.Errorf("%s: %w", path, err)
-			}
+			*field = filepath.Join(filepath.Dir(path), *field)
 		}
 	}
 	return file, nil

@@ -135,15 +135,15 @@ func countVulcanMounts(path string) (count int) {
 func mountWithPlaceholder(
 	path string, logger *slog.Logger, mount func(mountPoint string) error,
 ) (hiddenNames []string, err error) {
-	mountPoint := path
 	if isDeadMount(path) || isWriteProtected(path) {
-		if mountPoint, err = placeholder.Install(path); err != nil {
-			logger.Warn("jobs can save to the local directory during this restart", "path", path, "error", err)
-			mountPoint = path
+		resolvedPath, stagingPath, err := placeholder.Install(path)
+		if err == nil {
+			hiddenNames, err = mountOnBareDirectory(stagingPath, func() error { return mount(stagingPath) })
+			return hiddenNames, errors.Join(err, placeholder.Remove(resolvedPath))
 		}
+		logger.Warn("jobs can save to the local directory during this restart", "path", path, "error", err)
 	}
-	hiddenNames, err = mountOnBareDirectory(mountPoint, func() error { return mount(mountPoint) })
-	return hiddenNames, errors.Join(err, placeholder.Remove(path))
+	return mountOnBareDirectory(path, func() error { return mount(path) })
 }
 
 // isWriteProtected reports whether path has the mode that a user's failed or killed restart leaves.

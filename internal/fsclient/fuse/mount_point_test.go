@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/placeholder"
 )
 
 func addDeadMount(t *testing.T, path string) {
@@ -118,4 +120,10 @@ func TestBareDirectoryOfAUserIsWritableOnlyWhileMounting(t *testing.T) {
 
 	ReleaseBareDirectory(path)
 	require.NoError(t, unix.Access(path, unix.W_OK))
+}
+
+func TestDirectoryWithThePlaceholderModeCanBeMounted(t *testing.T) {
+	path := t.TempDir()
+	require.NoError(t, os.Chmod(path, os.ModeSticky))
+	require.NoError(t, placeholder.Remove(path))
 }

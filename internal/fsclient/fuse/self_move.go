@@ -1,20 +1,24 @@
 package fuse
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/mountpoint"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // Each mount has its own st_dev, so mv treats the paths of one entry in two mounts as different files.
@@ -23,13 +27,14 @@ import (
 // selfMoveCheckTimeout bounds the wait for another mount, which may need a directory that the caller has locked.
 const selfMoveCheckTimeout = 5 * time.Second
 
-// checkSelfMove returns EBUSY if thread runs mv, and has an argument that names the entry at through another mount.
-func (fs *fileSystem) checkSelfMove(ctx context.Context, thread threadID, at dentryKey) error {
+// checkSelfMove returns EBUSY if the caller is mv, and one of its arguments names the entry at through another mount.
+func (fs *fileSystem) checkSelfMove(ctx context.Context, header *fuse.InHeader, at dentryKey) error {
+	thread := threadID(header.Pid)
 	if procfs.ReadCommandName(thread) != "mv" {
 		return nil
 	}
-	result := make(chan []unix.Stat_t, 1)
-	go func() { result <- fs.statArgumentsInOtherMounts(thread, at) }()
+	result, caller := make(chan []unix.Stat_t, 1), fs.getCaller(header)
+	go func() { result <- fs.statArgumentsInOtherMounts(thread, caller, at) }()
 	select {
 	case statuses := <-result:
 		for _, status := range statuses {
@@ -50,11 +55,12 @@ func (fs *fileSystem) checkSelfMove(ctx context.Context, thread threadID, at den
 
 // statArgumentsInOtherMounts describes the arguments of thread that have the name and
 // the parent's inode number of at, in another Vulcan mount.
-func (fs *fileSystem) statArgumentsInOtherMounts(thread threadID, at dentryKey) (statuses []unix.Stat_t) {
+func (fs *fileSystem) statArgumentsInOtherMounts(
+	thread threadID, caller *namespacepb.Caller, at dentryKey,
+) (statuses []unix.Stat_t) {
 	ownDevice, err := fs.getDevice()
 	mountPoints := procfs.ListMountPointsByDevice(thread, "fuse."+fileSystemName)
-	ownMountPoints := mountPoints[ownDevice]
-	if delete(mountPoints, ownDevice); err != nil || len(mountPoints) == 0 {
+	if err != nil || len(mountPoints) < 2 {
 		return nil
 	}
 	for _, argument := range procfs.ReadArguments(thread) {
@@ -68,20 +74,74 @@ func (fs *fileSystem) statArgumentsInOtherMounts(thread threadID, at dentryKey) 
 		}
 		// A walk through this mount could wait for the directory lock that the caller holds.
 		startPath, _ := os.Readlink(start)
-		if isWithinAny(path.Join(startPath, directory), ownMountPoints) {
+		if findDeviceOfPath(path.Join(startPath, directory), mountPoints) == ownDevice {
 			continue
 		}
-		directory = start + "/" + directory
-		var parent, entry unix.Stat_t
-		if device, err := readDeviceNumber(directory); err == nil && mountPoints[device] != nil &&
-			unix.Stat(directory, &parent) == nil && ids.Inode(parent.Ino) == at.parent.inode.number &&
-			unix.Lstat(directory+name, &entry) == nil {
+		isOtherMount := func(device uint64) bool { return device != ownDevice && mountPoints[device] != nil }
+		parent, entry, err := statWithParent(start, directory, name, isOtherMount)
+		if errors.Is(err, syscall.EACCES) && os.Geteuid() == 0 { // The other mount may have root_squash.
+			parent, entry, err = statWithParentAsCaller(caller, start+"/"+directory, name)
+		}
+		if err == nil && isOtherMount(parent.Dev) && ids.Inode(parent.Ino) == at.parent.inode.number {
 			statuses = append(statuses, entry)
 		}
 	}
 	return statuses
 }
 
-func isWithinAny(name string, ancestors []string) bool {
-	return slices.ContainsFunc(ancestors, func(ancestor string) bool { return mountpoint.IsWithin(name, ancestor) })
+// findDeviceOfPath returns the device of the longest of mountPoints that contains name, or 0.
+func findDeviceOfPath(name string, mountPoints map[uint64][]string) (foundDevice uint64) {
+	foundLength := 0
+	for device, paths := range mountPoints {
+		for _, mountPoint := range paths {
+			if len(mountPoint) > foundLength && mountpoint.IsWithin(name, mountPoint) {
+				foundDevice, foundLength = device, len(mountPoint)
+			}
+		}
+	}
+	return foundDevice
+}
+
+// statWithParent resolves directory from start, which is the root if directory is absolute.
+// It returns zeros unless isSelected accepts the device.
+func statWithParent(
+	start, directory, name string, isSelected func(device uint64) bool,
+) (parent, entry unix.Stat_t, _ error) {
+	const flags = unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC
+	startDescriptor, err := unix.Open(start, flags, 0)
+	if err != nil {
+		return parent, entry, err
+	}
+	defer unix.Close(startDescriptor)
+	descriptor := -1
+	if path.IsAbs(directory) {
+		how := unix.OpenHow{Flags: flags, Resolve: unix.RESOLVE_IN_ROOT}
+		descriptor, _ = unix.Openat2(startDescriptor, directory, &how) // It needs Linux 5.6, and refuses /proc links.
+	}
+	if descriptor < 0 {
+		if descriptor, err = unix.Openat(startDescriptor, "./"+directory, flags, 0); err != nil {
+			return parent, entry, err
+		}
+	}
+	defer unix.Close(descriptor)
+	device, err := readDeviceNumber(fmt.Sprint("/proc/self/fd/", descriptor))
+	if err == nil && isSelected(device) {
+		err = cmp.Or(unix.Fstat(descriptor, &parent), unix.Fstatat(descriptor, name, &entry, unix.AT_SYMLINK_NOFOLLOW))
+	}
+	return parent, entry, err
+}
+
+// statWithParentAsCaller sets only the devices, inode numbers and atimes. It uses a child process, because
+// a change of this process's credentials would close its /proc directory to the mount's helpers.
+func statWithParentAsCaller(caller *namespacepb.Caller, directory, name string) (parent, entry unix.Stat_t, _ error) {
+	child := exec.Command("/usr/bin/stat", "-c", "%d %i %.9X", directory, directory+name)
+	credential := &syscall.Credential{Uid: caller.Uid, Gid: caller.Gid, Groups: caller.Groups}
+	child.Env, child.Dir, child.SysProcAttr = []string{}, "/", &syscall.SysProcAttr{Credential: credential}
+	output, err := child.Output()
+	lines := strings.NewReader(string(output))
+	for _, status := range []*unix.Stat_t{&parent, &entry} {
+		_, scanErr := fmt.Fscanf(lines, "%d %d %d.%d\n", &status.Dev, &status.Ino, &status.Atim.Sec, &status.Atim.Nsec)
+		err = cmp.Or(err, scanErr)
+	}
+	return parent, entry, err
 }

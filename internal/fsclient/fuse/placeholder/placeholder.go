@@ -19,20 +19,21 @@ const placeholderMode = fs.ModeDir | fs.ModeSticky
 
 // Install moves the directory at path, with its mounts, to stagingPath in the same parent, and atomically
 // puts a placeholder at path. It needs a writable parent and a user namespace.
-func Install(path string) (stagingPath string, _ error) {
+func Install(path string) (resolvedPath, stagingPath string, _ error) {
 	path, stagingPath, err := resolvePaths(path)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	if err := os.Mkdir(stagingPath, placeholderMode); err != nil {
-		return "", err
+		return "", "", err
 	}
 	if !isPlaceholder(stagingPath) {
 		err = fmt.Errorf("the file system does not store mode %v for %q", placeholderMode, stagingPath)
 	} else if err = exchangeDirectories(path, stagingPath); isPlaceholder(path) {
-		return stagingPath, nil // A signal may have ended the child after the exchange.
+		return path, stagingPath, nil // A signal may have ended the child after the exchange.
 	}
-	return "", errors.Join(cmp.Or(err, fmt.Errorf("another process has replaced %q", path)), os.Remove(stagingPath))
+	err = cmp.Or(err, fmt.Errorf("another process has replaced %q", path))
+	return "", "", errors.Join(err, os.Remove(stagingPath))
 }
 
 // Remove undoes Install, also a partial one of a killed process. Without a placeholder it does nothing.
@@ -41,7 +42,7 @@ func Remove(path string) error {
 	if err != nil {
 		return nil //nolint:nilerr // Install would have failed too.
 	}
-	if isPlaceholder(path) {
+	if isPlaceholder(path) && readCachedStatus(stagingPath).Mode != 0 {
 		protectUnmountedDirectory(path, stagingPath)
 		if err := exchangeDirectories(path, stagingPath); isPlaceholder(path) {
 			return fmt.Errorf("move the mount point from %q back to %q: %w", stagingPath, path, err)
