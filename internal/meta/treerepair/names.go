@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -14,6 +15,8 @@ import (
 const (
 	lostAndFoundName   = "lost+found"
 	recoveredNameInfix = "recovered-"
+	// maxLinkDuration is the assumed bound on the time between a link's change of the ctime and the start of its name.
+	maxLinkDuration = 2 * time.Second
 )
 
 // repairNames chooses the names of all loaded inodes. Link counts, parents and partitions follow from those.
@@ -106,9 +109,7 @@ func (t *tree) isPartialChange(newer *name, olderNames []*name) bool {
 			return false
 		}
 		// older is the source of a rename, unless it is that of a link. A link or a removal advances the ctime.
-		changeNs := target.attributes.CtimeNs
-		return !target.hasRemovedHardLink || changeNs < origin.startNs ||
-			changeNs == origin.startNs && mayBeRemoved(older)
+		return !target.hasRemovedHardLink || target.attributes.CtimeNs < origin.startNs-int64(maxLinkDuration)
 	})
 }
 

@@ -241,3 +241,37 @@ func TestLostUnlinkKeepsAllOtherLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestLostLinkKeepsAnEarlierLink(t *testing.T) {
+	s := newScenario(t)
+	s.linkFile(s.a, "local", s.b, "first")
+	s.removeEntry(s.a, "local", false)
+	s.linkFile(s.b, "first", s.a, "second")
+	s.Recover()
+	before, after := s.loseChange(0b0010, func(s *scenario) { s.linkFile(s.b, "first", s.b, "third") })
+	require.Contains(t, []map[string]uint64{before, after}, s.listPaths())
+}
+
+func TestLostUnlinkKeepsALaterLink(t *testing.T) {
+	s := newScenario(t)
+	s.linkFile(s.a, "local", s.b, "first")
+	s.Recover()
+	_, after := s.loseChange(0b0100, func(s *scenario) {
+		s.removeEntry(s.b, "first", false)
+		s.linkFile(s.a, "local", s.c, "second")
+	})
+	require.Subset(t, s.listPaths(), after)
+}
+
+func TestLostRenameAfterALostUnlinkIsUndone(t *testing.T) {
+	s := newScenario(t)
+	s.linkFile(s.a, "local", s.b, "first")
+	s.Recover()
+	s.loseChange(0b0100, func(s *scenario) {
+		s.removeEntry(s.b, "first", false)
+		s.renameEntry(s.a, "local", s.b, "second")
+	})
+	paths := s.listPaths()
+	require.Contains(t, paths, "/b/first")
+	knownbug.ExpectFailure(t, "recovery-1", paths["/a/local"] == 0, "the file has neither name of the rename")
+}
