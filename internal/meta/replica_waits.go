@@ -36,10 +36,14 @@ func (n *Node) serveReplicaWait(
 	context.Context, *multiraftpb.DescribeWaitRequest,
 ) (*multiraftpb.DescribeWaitResponse, error) {
 	known := n.buildMembership()
-	return &multiraftpb.DescribeWaitResponse{
+	response := &multiraftpb.DescribeWaitResponse{
 		Description: n.describeReplicaWait(), RunningAddresses: n.host.GetWaitStatus().RunningAddresses,
 		MemberAddresses: slices.Concat(known.MetaAddresses, known.UnmappedAddresses),
-	}, nil
+	}
+	if current := n.client.Map(); current != nil {
+		response.MappedAddress = current.Record().GetMetadata().FindNode(uint32(n.host.GetNodeID())).GetAddress()
+	}
+	return response, nil
 }
 
 // describeReplicaWait says for which nodes this node's replicas wait and why, or returns "".

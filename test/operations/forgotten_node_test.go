@@ -1,10 +1,12 @@
 package operations
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -58,4 +60,27 @@ func TestDeclarationWaitsForTheStoppedSuccessorOfAReplacedNode(t *testing.T) {
 	f.waitUntilStatusContains("meta3 holds a group that has lost its majority")
 	f.declareLostUntilRecovery(nodes[1:])
 	f.requireFiles("/after", 5)
+}
+
+func TestDeclarationAcceptsASurvivorAtANewAddress(t *testing.T) {
+	f := startFixture(t, 3)
+	nodes := f.ListNodes(localcluster.RoleMeta)
+	writeFiles(t, f.Connect(t), "/before", 1)
+	f.requireHealthy()
+	require.NoError(t, f.KillNodes(f.Nodes))
+	f.destroyNodes(nodes[1:])
+	newAddress := strings.Replace(nodes[0].Address, localcluster.LoopbackHost, "127.0.0.2", 1)
+	replaceAddress := func(file *config.File) {
+		if file.MetaAddresses[0] = newAddress; file.Address == nodes[0].Address {
+			file.Address = newAddress
+		}
+	}
+	f.editConfig(f.GetAdminConfigPath(), replaceAddress)
+	for _, node := range f.Nodes {
+		f.editConfig(f.GetConfigPath(node), replaceAddress)
+	}
+	f.startNodes(f.Nodes)
+	f.waitUntilStatusContains("meta0 holds a group that has lost its majority")
+	f.declareLostUntilRecovery(nodes[1:])
+	f.requireFiles("/before", 1)
 }

@@ -108,10 +108,11 @@ func (c *Client) DeclareLost(ctx context.Context, nodes []string) (groups []uint
 	return slices.Compact(groups), err
 }
 
-// listAbsentNodes returns the sorted addresses of the members that responses name, except excludedAddresses.
+// listAbsentNodes returns the sorted addresses of the other members that responses name, except excludedAddresses.
 func listAbsentNodes(responses []*multiraftpb.DescribeWaitResponse, excludedAddresses []string) (absent []string) {
 	for _, response := range responses {
 		absent = append(absent, response.MemberAddresses...)
+		excludedAddresses = append(excludedAddresses, response.MappedAddress)
 	}
 	slices.Sort(absent)
 	return slices.DeleteFunc(slices.Compact(absent),

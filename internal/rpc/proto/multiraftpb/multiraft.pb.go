@@ -2101,8 +2101,10 @@ type DescribeWaitResponse struct {
 	RunningAddresses []string `protobuf:"bytes,2,rep,name=running_addresses,json=runningAddresses,proto3" json:"running_addresses,omitempty"`
 	// The metadata nodes in this node's cluster map, and those in its membership file that the map may be too old to have.
 	MemberAddresses []string `protobuf:"bytes,3,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// This node's address in that map. It is outdated if the node has moved while there was no control leader.
+	MappedAddress string `protobuf:"bytes,4,opt,name=mapped_address,json=mappedAddress,proto3" json:"mapped_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeWaitResponse) Reset() {
@@ -2154,6 +2156,13 @@ func (x *DescribeWaitResponse) GetMemberAddresses() []string {
 		return x.MemberAddresses
 	}
 	return nil
+}
+
+func (x *DescribeWaitResponse) GetMappedAddress() string {
+	if x != nil {
+		return x.MappedAddress
+	}
+	return ""
 }
 
 type Bootstrap_Group struct {
@@ -2402,11 +2411,12 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\x13DeclareLostResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"\x15\n" +
-	"\x13DescribeWaitRequest\"\x90\x01\n" +
+	"\x13DescribeWaitRequest\"\xb7\x01\n" +
 	"\x14DescribeWaitResponse\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12+\n" +
 	"\x11running_addresses\x18\x02 \x03(\tR\x10runningAddresses\x12)\n" +
-	"\x10member_addresses\x18\x03 \x03(\tR\x0fmemberAddressesB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
+	"\x10member_addresses\x18\x03 \x03(\tR\x0fmemberAddresses\x12%\n" +
+	"\x0emapped_address\x18\x04 \x01(\tR\rmappedAddressB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
 
 var (
 	file_multiraftpb_multiraft_proto_rawDescOnce sync.Once

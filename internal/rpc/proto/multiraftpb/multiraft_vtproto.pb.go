@@ -726,6 +726,7 @@ func (m *DescribeWaitResponse) CloneVT() *DescribeWaitResponse {
 	}
 	r := new(DescribeWaitResponse)
 	r.Description = m.Description
+	r.MappedAddress = m.MappedAddress
 	if rhs := m.RunningAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1867,6 +1868,9 @@ func (this *DescribeWaitResponse) EqualVT(that *DescribeWaitResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MappedAddress != that.MappedAddress {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3765,6 +3769,13 @@ func (m *DescribeWaitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MappedAddress) > 0 {
+		i -= len(m.MappedAddress)
+		copy(dAtA[i:], m.MappedAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MappedAddress)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.MemberAddresses) > 0 {
 		for iNdEx := len(m.MemberAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MemberAddresses[iNdEx])
@@ -4548,6 +4559,10 @@ func (m *DescribeWaitResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.MappedAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9107,6 +9122,38 @@ func (m *DescribeWaitResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MemberAddresses = append(m.MemberAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MappedAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MappedAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
