@@ -10,7 +10,8 @@
 - **Rejected:** Comparing positions in the command, whose list of nodes comes from the same outdated map.
 - **Second fix:** A stopped successor is in the membership files of the erased nodes, which lie outside their data directories. Nodes
   now report those addresses, and `declare-lost` refuses while one neither answers nor is declared. An outdated map from the replaced node
-  would overwrite that file, so a node keeps the addresses that a map lacks until the control leader has answered it.
+  would overwrite that file, so a node keeps the addresses that a map lacks until the control leader has answered it. At first the check
+  took a survivor's former address for an absent node (`TestDeclarationAcceptsASurvivorAtANewAddress`).
 - **Limit:** If the former peers have lost that file too, or run an earlier build, the running metadata nodes have the state of a cluster
   in which no node was replaced, and whose recovery must succeed (`TestN6ReplacedReplicaWaitsForItsStoppedSuccessor`, an expected failure).
   A new node can then get the successor's id. In one run, the returning successor later took that id back and kept the new node out;

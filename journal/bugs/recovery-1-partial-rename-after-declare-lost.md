@@ -16,10 +16,13 @@ From the code: a shard that continued from a replica which had missed the last r
 - Rolling all shards back to one instant, which discards intact commits.
 - Telling a lost unlink from half of a rename by history alone. In 4 of 600 random histories a renamed file kept two names. An inode now records that one of its hard links was removed. That record alone was not enough: a lost unlink still cost a file another name in 12 of 100 random histories of format 4, where a link looked like a rename from its source directory, and in 17 of 100 of formats 2 and 3, which lack the record. The repair now also compares the `ctime` with the start of the name, and recognizes an early link by its missing source directory. None of 2,500 histories per format then lost a name.
 - Keeping both names whenever the newer one has no source directory. A renamed file kept two in 2 of 600 histories.
+- Taking any `ctime` up to the start of a name for a lost rename. An independent model that tested this fix showed that a link leaves such a `ctime` too, so the repair now requires a margin of 2 s (`TestLostLinkKeepsAnEarlierLink`, `TestLostUnlinkKeepsALaterLink`).
+
+**Open:** That model also found that a lost unlink and the lost destination of a rename cancel out in the link count, so the scan does not select the file. No fix was tried (`TestLostRenameAfterALostUnlinkIsUndone`, an expected failure).
 
 **Limit:** Before format 4, a link followed by a lost unlink can leave the same records as two half-lost renames, once the file's former names have left history. No repair is right for both, and it undoes the rename.
 
-**Cost of that second fix:** Where a half-lost rename cannot be told from a lost unlink, the file keeps both names. That needs a source on another shard than the file's, and either format 2 or a file with hard links.
+**Cost of that second fix:** Where a half-lost rename cannot be told from a lost unlink, the file keeps both names. That needs another name on another shard than the file's, and either format 2 or a file that has had hard links.
 
 **Cost:** Fields and a command of format 3. All shards are unavailable for five passes over the entries or their history and two over the inodes. The control leader needs memory for all directories, as `fsck` does. Neither was measured on a large tree.
 
