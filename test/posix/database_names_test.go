@@ -15,6 +15,7 @@ func TestDatabaseNames(t *testing.T) {
 		testHardLinkSnapshotKeepsAWALReaderConsistent,
 		testDotLockUsersKeepAllRows,
 		testMyISAMSessionsSeeEachOthersWrites,
+		testRefusedMyISAMWriteKeepsUpdatesButNoRewrite,
 		testReaderInAWritersProcessAllowsCheckpoints,
 		testDotLockIsReleasedAfterAQuotaError,
 		testDotLockReaderAfterAHardLinkSnapshot,
@@ -79,6 +80,24 @@ func testMyISAMSessionsSeeEachOthersWrites(t *testing.T, f fixture) {
 	require.NoError(t, second.Close())
 	require.NoError(t, first.Close())
 	require.Equal(t, "122", loadFile(t, b))
+}
+
+func testRefusedMyISAMWriteKeepsUpdatesButNoRewrite(t *testing.T, f fixture) {
+	a, b := f.createProject(t)
+	saveFile(t, a+"/table.MYD", "000")
+	content := makeRandomContent(2 * projectLimitBytes)
+	rewriter := openFile(t, a+"/table.MYD", os.O_RDWR|os.O_TRUNC)
+	_, err := rewriter.WriteString(content)
+	require.ErrorIs(t, err, unix.EDQUOT)
+	require.ErrorIs(t, rewriter.Close(), unix.EDQUOT)
+	requireSameBytes(t, "000", loadFile(t, b+"/table.MYD"))
+
+	session := openFile(t, a+"/table.MYD", os.O_RDWR)
+	writeString(t, session, "111")
+	writtenBytes, err := session.WriteString(content)
+	require.ErrorIs(t, err, unix.EDQUOT)
+	require.NoError(t, session.Close())
+	requireSameBytes(t, "111"+content[:writtenBytes], loadFile(t, b+"/table.MYD"))
 }
 
 func testReaderInAWritersProcessAllowsCheckpoints(t *testing.T, f fixture) {

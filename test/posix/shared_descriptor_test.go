@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -168,7 +167,7 @@ func TestGatewayHandlesSeeATruncationByPath(t *testing.T) {
 }
 
 func TestGatewayKeepsATruncationByPathDuringWrites(t *testing.T) {
-	const header, expected, untruncated = "head;", "head;\x00N", "head;oNd;"
+	const header, expected = "head;", "head;\x00N"
 	a, b := startGatewayFixture(t).getPaths("file")
 	saveFile(t, a, header)
 	writer, headerWriter := openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)
@@ -180,8 +179,7 @@ func TestGatewayKeepsATruncationByPathDuringWrites(t *testing.T) {
 		writeStringAt(t, writer, "N", int64(len(header))+1)
 		actual = loadFile(t, b)
 	}
-	require.Contains(t, []string{expected, untruncated}, actual)
-	knownbug.ExpectIntermittentFailure(t, "truncations-4", actual == untruncated, "a save undid the truncation")
+	require.Equal(t, expected, actual)
 }
 
 func TestSendfileOnAGatewayEndsAtAnotherHandlesTruncation(t *testing.T) {

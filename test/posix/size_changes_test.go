@@ -45,6 +45,7 @@ func TestSizeChangesBesideOtherOpens(t *testing.T) {
 		testAppendBesideExtensionAndWrite,
 		testTruncationPrecedesTwoExtensions,
 		testAppendsAfterDisjointHolePunches,
+		testAppendBesideTwoWritesPastTheEnd,
 	)
 }
 
@@ -377,8 +378,14 @@ func testPaddedAppendBesideRewriteIsKept(t *testing.T, f fixture) {
 }
 
 func testSizedNewFileKeepsConcurrentAppends(t *testing.T, f fixture) {
+	for round := range 10 {
+		a, b := f.getPaths(strconv.Itoa(round))
+		requireSizedFileKeepsAppends(t, a, b)
+	}
+}
+
+func requireSizedFileKeepsAppends(t *testing.T, a, b string) {
 	const recordCount = 100
-	a, b := f.getPaths("file")
 	creator := openFile(t, a, os.O_WRONLY|os.O_CREATE)
 	require.NoError(t, creator.Truncate(mebibyte))
 	appender := openFile(t, b, os.O_WRONLY|os.O_APPEND|os.O_SYNC)
@@ -392,9 +399,7 @@ func testSizedNewFileKeepsConcurrentAppends(t *testing.T, f fixture) {
 	})
 	require.NoError(t, creator.Close())
 	require.NoError(t, appends.Wait())
-	savedCount := strings.Count(loadFile(t, b), "row;")
-	require.LessOrEqual(t, savedCount, recordCount)
-	knownbug.ExpectIntermittentFailure(t, "truncations-5", savedCount < recordCount, "the close discards saved appends")
+	require.Equal(t, recordCount, strings.Count(loadFile(t, b), "row;"))
 }
 
 func testTruncationPrecedesLaterExtensionAndAppend(t *testing.T, f fixture) {
@@ -463,7 +468,7 @@ func testAppendBesideExtensionAndWrite(t *testing.T, f fixture) {
 		return loadFile(t, b)
 	}
 	require.Equal(t, "old\x00\x00\x80\x00;row;", runWriters(5))
-	expectOutcome(t, "extents-4", "old\x00\x80\x00;row;", "old\x00\x80\x00;", runWriters(4))
+	require.Equal(t, "old\x00\x80\x00;row;", runWriters(4))
 }
 
 func testTruncationPrecedesTwoExtensions(t *testing.T, f fixture) {
@@ -475,7 +480,7 @@ func testTruncationPrecedesTwoExtensions(t *testing.T, f fixture) {
 	require.NoError(t, os.Truncate(a, 4))
 	require.NoError(t, truncator.Close())
 	require.NoError(t, extender.Close())
-	expectOutcome(t, "extents-5", "\x00\x00\x00\x00", "", loadFile(t, b))
+	require.Equal(t, "\x00\x00\x00\x00", loadFile(t, b))
 }
 
 func testAppendsAfterDisjointHolePunches(t *testing.T, f fixture) {
@@ -489,5 +494,17 @@ func testAppendsAfterDisjointHolePunches(t *testing.T, f fixture) {
 	writeString(t, second, "second;")
 	require.NoError(t, first.Close())
 	require.NoError(t, second.Close())
-	expectOutcome(t, "extents-6", "\x00\x00ad;first;second;", "h\x00ad;second;", loadFile(t, b))
+	require.Equal(t, "\x00\x00ad;first;second;", loadFile(t, b))
+}
+
+func testAppendBesideTwoWritesPastTheEnd(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "old")
+	first, second := openFile(t, a, os.O_WRONLY), openFile(t, a, os.O_WRONLY)
+	writeStringAt(t, first, "1;", 3)
+	writeStringAt(t, second, "2;", 5)
+	require.NoError(t, openWithUnsavedAppend(t, a).Close())
+	require.NoError(t, first.Close())
+	require.NoError(t, second.Close())
+	expectOutcome(t, "extents-4", "old1;2;row;", "old\x00\x002;", loadFile(t, b))
 }

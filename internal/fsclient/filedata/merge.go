@@ -30,10 +30,10 @@ func (c *content) listOverlayRanges() (ranges RangeSet) {
 }
 
 // MergeOnto applies the unsaved changes to the first keptSize bytes of newer. foreign has the ranges that
-// other writers changed between the old base and newer, which an unsaved truncation spares. With
-// hasLaterTruncation, newer was truncated after the writer's last change of size, which then adds no hole to it.
+// other writers changed between the old base and newer, which an unsaved truncation spares. The writer adds no hole
+// beyond sizeLimit, to which the file was truncated after the writer's last change of size.
 func (w *Writer) MergeOnto(
-	ctx context.Context, newer Version, keptSize int64, foreign RangeSet, hasLaterTruncation bool,
+	ctx context.Context, newer Version, keptSize int64, foreign RangeSet, sizeLimit int64,
 ) error {
 	return w.changeBase(ctx, newer, func(opened *openVersion) {
 		c := &w.content
@@ -42,9 +42,7 @@ func (w *Writer) MergeOnto(
 		for _, next := range c.overlay.listExtents(size, c.size) {
 			size = max(size, next.end())
 		}
-		if hasLaterTruncation {
-			ownSize = min(ownSize, size)
-		}
+		ownSize = min(ownSize, max(size, sizeLimit))
 		switch {
 		case c.keepSize < c.base.Size:
 			size = max(ownSize, min(foreign.GetEnd(), keptSize))

@@ -93,6 +93,8 @@ type Status struct {
 	HasOnlyTruncation bool
 	// HasOnlyExtension is set if the changes only add a hole to the end of Base.
 	HasOnlyExtension bool
+	// HasOnlyPunches is set if the changes only zero ranges of Base.
+	HasOnlyPunches bool
 }
 
 // OpenWriter returns a clean working copy of version. It fails like OpenReader.
@@ -111,6 +113,7 @@ func (w *Writer) GetStatus() Status {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	c := &w.content
+	keepsSize := c.size == c.keepSize && c.size == w.version.Size
 	isPrefix := c.size == c.keepSize && c.size < w.version.Size && c.overlay.dataBytes == 0
 	return Status{
 		Base:                w.version,
@@ -122,6 +125,7 @@ func (w *Writer) GetStatus() Status {
 		HasPositionalChange: w.changes.hasPositionalChange,
 		HasOnlyTruncation:   w.changes.isDirty && (w.content.size == 0 || isPrefix),
 		HasOnlyExtension:    !w.changes.overwritesBase && c.size > w.version.Size && c.overlay.dataBytes == 0,
+		HasOnlyPunches:      w.changes.overwritesBase && keepsSize && c.overlay.dataBytes == 0,
 	}
 }
 

@@ -96,6 +96,31 @@ func (f *File) saveResizesBeforeAppend(ctx context.Context, h *Handle) {
 	}
 	f.saveSelected(ctx, f.listOtherCopies(nil, isExtendedLocked), isExtendedLocked)
 	f.saveTruncationsAndLogs(ctx, h)
+	h.savePunchesBeforeAppend(ctx)
+}
+
+// savePunchesBeforeAppend saves the appenders that have only punched holes, if h is one and could lose appends.
+func (h *Handle) savePunchesBeforeAppend(ctx context.Context) {
+	f := h.file
+	isPunchedLocked := func(w *workingCopy) bool {
+		isAppender := func(other *Handle) bool { return other.copy == w && other.flags&syscall.O_APPEND != 0 }
+		return w != nil && w.status.HasOnlyPunches && w.failure == nil && slices.ContainsFunc(f.handles, isAppender)
+	}
+	if evaluate(f, func() bool { return isPunchedLocked(h.copy) && !h.copy.canFixAppendOffsetsLocked() }) {
+		f.saveSelected(ctx, f.listOtherCopies(nil, isPunchedLocked), isPunchedLocked)
+	}
+}
+
+// canFixAppendOffsetsLocked reports whether a save of w keeps the mount's other appends if its own have fixed offsets,
+// as they do beside an unsaved hole punch. Only one appender at a time can have such appends.
+func (w *workingCopy) canFixAppendOffsetsLocked() bool {
+	f := w.file
+	hasFixedOffsets := func(h *Handle) bool {
+		return h.flags&syscall.O_APPEND != 0 && h.copy != nil && h.copy != w && !h.copy.status.ExtendsBase
+	}
+	canTakeOverGrowth := toVersion(f.newest).Size <= w.status.Base.Size ||
+		f.saves.removeAppends(w.status.Base.ID, f.getNewestIDLocked(), w.status.Base.Size) != nil
+	return canTakeOverGrowth && !slices.ContainsFunc(f.handles, hasFixedOffsets)
 }
 
 // saveTruncationsAndLogs is saveResizesBeforeAppend without the extensions. It skips the copy of h, which may be nil.
@@ -147,6 +172,26 @@ func (history saveHistory) removeAppends(olderID, newerID uint64, maxUpdateEnd i
 	return history
 }
 
+// removeAppendsAroundExtension is removeAppends for a sequence that includes one save which has only extended olderID.
+// It also returns the size of that extension, at which the appends begin.
+func (history saveHistory) removeAppendsAroundExtension(olderID, newerID uint64) (saveHistory, int64) {
+	index := slices.IndexFunc(history, func(save localSave) bool {
+		return save.footprint.extendedSize > 0 && save.footprint.extendedID == olderID
+	})
+	if index < 0 {
+		return nil, 0
+	}
+	extension := history[index]
+	size := extension.footprint.extendedSize
+	if extension.parentID != olderID {
+		history = history.removeAppends(olderID, extension.parentID, 0)
+	}
+	if extension.id != newerID {
+		history = history.removeAppends(extension.id, newerID, size)
+	}
+	return history, size
+}
+
 // hasMissedOnlyAppendsLocked reports whether the newest version is the base of w with appends of this mount.
 func (w *workingCopy) hasMissedOnlyAppendsLocked() bool {
 	f := w.file
@@ -163,6 +208,10 @@ func (w *workingCopy) splitLaterAppendsLocked() (saveHistory, int64) {
 	if f.table.cache != nil && (w.footprint.hasUnsavedTruncation || w.status.Size > w.status.Base.Size) {
 		size := int64(older.GetSize())
 		if history := f.saves.removeAppends(older.GetNumber(), f.getNewestIDLocked(), size); history != nil {
+			return history, size
+		}
+		history, size := f.saves.removeAppendsAroundExtension(older.GetNumber(), f.getNewestIDLocked())
+		if history != nil {
 			return history, size
 		}
 	}

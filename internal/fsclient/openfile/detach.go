@@ -152,7 +152,7 @@ func (w *workingCopy) saveUnlessOrphaned(
 	ctx context.Context, options filedata.SaveOptions,
 ) (*filedata.SaveResult, error) {
 	f := w.file
-	if f.table.cache == nil || options.IsConditional {
+	if f.table.cache == nil || options.IsConditional || options.KnownID != nil {
 		return w.writer.Save(ctx, options)
 	}
 	call, isDetached := ctx.Value(detachedCallKey{}).(*detachedCall)

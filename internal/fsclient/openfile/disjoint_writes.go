@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 
@@ -70,20 +71,22 @@ func (history saveHistory) findForeignRanges(
 	}
 }
 
-// hasTruncationAfter reports whether a save between the versions baseID and newestID has a truncation that is later
-// than sequence.
-func (history saveHistory) hasTruncationAfter(sequence, baseID, newestID uint64) bool {
-	isLater := func(truncation sequencedOffset) bool { return truncation.sequence > sequence }
+// findSizeLimit returns the lowest size of the truncations between the versions baseID and newestID that are later
+// than sequence, or math.MaxInt64.
+func (history saveHistory) findSizeLimit(sequence, baseID, newestID uint64) int64 {
+	limit := int64(math.MaxInt64)
 	for _, save := range slices.Backward(history) {
 		if save.id != newestID || newestID <= baseID {
 			continue
 		}
-		if slices.ContainsFunc(save.footprint.truncations, isLater) {
-			return true
+		for _, truncation := range save.footprint.truncations {
+			if truncation.sequence > sequence {
+				limit = min(limit, truncation.offset)
+			}
 		}
 		newestID = save.parentID
 	}
-	return false
+	return limit
 }
 
 // addSave returns the history with save. It drops the saves that none of baseIDs needs, and unites older
@@ -185,9 +188,10 @@ func (w *workingCopy) mergeDisjointSaves(ctx context.Context) error {
 	w.restoreContestedRangesLocked()
 	history, keptSize := w.splitLaterAppendsLocked()
 	foreign, decision := history.findForeignRanges(w.footprint, baseID, f.getNewestIDLocked())
-	// In the Go API, a truncation takes effect at its save.
-	hasLaterTruncation := f.table.cache != nil &&
-		history.hasTruncationAfter(w.resizeSequence, baseID, f.getNewestIDLocked())
+	sizeLimit := int64(math.MaxInt64)
+	if f.table.cache != nil { // In the Go API, a truncation takes effect at its save.
+		sizeLimit = history.findSizeLimit(w.resizeSequence, baseID, f.getNewestIDLocked())
+	}
 	if decision == refuseSave || f.mayHaveUnknownSaveLocked(baseID) {
 		defer f.mu.Unlock()
 		w.failure, w.preview = fmt.Errorf("concurrent writers of inode %d cannot merge, because they have changed "+
@@ -214,7 +218,7 @@ func (w *workingCopy) mergeDisjointSaves(ctx context.Context) error {
 		if !isMerged {
 			return nil
 		}
-		if err := w.writer.MergeOnto(ctx, version, keptSize, foreign, hasLaterTruncation); err != nil {
+		if err := w.writer.MergeOnto(ctx, version, keptSize, foreign, sizeLimit); err != nil {
 			return err
 		}
 		w.footprint.hasUnsavedTruncation = w.footprint.hasUnsavedTruncation || keptSize < version.Size

@@ -102,7 +102,16 @@ func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) 
 	if request.Zeroes {
 		allocation.offset = request.Offset
 		// A save would move the appends of h behind the missed ones, and so out of the range. A merge keeps both.
-		if !evaluate(h.file, func() bool { return h.copy != nil && h.copy.hasMissedOnlyAppendsLocked() }) {
+		canMergeLocked := func() bool {
+			return h.copy != nil && h.copy.hasMissedOnlyAppendsLocked() && h.copy.canFixAppendOffsetsLocked()
+		}
+		if h.flags&syscall.O_APPEND != 0 && h.usesDirectIO { // Another appender's punch would change that result.
+			if err := h.file.appendMu.lock(ctx); err != nil {
+				return err
+			}
+			defer h.file.appendMu.unlock()
+		}
+		if !evaluate(h.file, canMergeLocked) {
 			h.saveAppendsBeforeUpdate(ctx)
 		}
 	}

@@ -28,6 +28,10 @@ type footprint struct {
 	// and changed no byte from updateEnd on.
 	hasAppend, hasNoResize bool
 	updateEnd              int64
+	// extendedSize is 0 unless the last save has only extended the version extendedID to that size, by a hole. The
+	// appends that it had missed follow that hole.
+	extendedSize int64
+	extendedID   uint64
 	// isIncomplete is set if entries beyond maxFootprintEntries were dropped.
 	isIncomplete bool
 }
@@ -88,6 +92,13 @@ func (p *footprint) addTruncation(size int64, sequence uint64) {
 	count := sort.Search(len(p.truncations), func(index int) bool { return p.truncations[index].offset >= size })
 	p.truncations = limitEntries(p, append(p.truncations[:count], sequencedOffset{size, sequence}))
 	p.hasUnsavedTruncation = true
+}
+
+// recordExtension precedes the merge and the save of the changes of status.
+func (p *footprint) recordExtension(status filedata.Status) {
+	if p.extendedID, p.extendedSize = status.Base.ID, 0; status.HasOnlyExtension {
+		p.extendedSize = status.Size
+	}
 }
 
 // limitEntries returns the part of list that p keeps.

@@ -125,13 +125,40 @@ func (h *Handle) catchUpSharedCopy(ctx context.Context, request preparedOpen) er
 	})
 }
 
+// lockAndSaveSharedCopies keeps the working copies clean until the call of unlock, which must follow an error too.
+// A copy is dirty between a write and its save, and that save would replace a truncation by path.
+func (f *File) lockAndSaveSharedCopies(ctx context.Context) (locked []*workingCopy, unlock func(), _ error) {
+	f.mu.Lock()
+	copies, lockedCount := slices.Clone(f.copies), 0
+	for _, w := range copies {
+		w.retainLocked()
+	}
+	f.mu.Unlock()
+	unlock = func() {
+		for index, w := range copies {
+			if index < lockedCount {
+				w.mu.unlock()
+			}
+			w.release()
+		}
+	}
+	for _, w := range copies {
+		if err := w.mu.lock(ctx); err != nil {
+			return nil, unlock, err
+		}
+		lockedCount++
+		_ = w.save(ctx) // The writer's own call reports a failure.
+	}
+	return copies, unlock, nil
+}
+
 // rebaseSharedCopies shows the gateway's own truncation of the version previousID to the handles of that version.
-// A copy with unsaved changes gets it at its save, which merges the two.
+// The caller holds the mutexes of locked.
 func (f *File) rebaseSharedCopies(
-	ctx context.Context, previousID uint64, truncated metaclient.State, requestView *View,
+	ctx context.Context, locked []*workingCopy, previousID uint64, truncated metaclient.State, requestView *View,
 ) (firstErr error) {
 	for _, w := range evaluate(f, func() []*workingCopy { return slices.Clone(f.copies) }) {
-		firstErr = cmp.Or(firstErr, w.runIfOpen(ctx, func() error {
+		rebase := func() error {
 			if w.writer.GetStatus().Base.ID < previousID {
 				return nil
 			}
@@ -140,7 +167,12 @@ func (f *File) rebaseSharedCopies(
 			defer f.mu.Unlock()
 			w.markSharedTruncationLocked(requestView)
 			return err
-		}))
+		}
+		if slices.Contains(locked, w) {
+			firstErr = cmp.Or(firstErr, rebase())
+		} else {
+			firstErr = cmp.Or(firstErr, w.runIfOpen(ctx, rebase))
+		}
 	}
 	return firstErr
 }

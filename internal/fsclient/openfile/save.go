@@ -196,7 +196,8 @@ func (w *workingCopy) commitChanges(ctx context.Context, options filedata.SaveOp
 	}
 	defer f.saveMu.unlock()
 	w.dropRangesOfClosedOwners()
-	checkpoint := w.takeMergeCheckpoint()
+	w.footprint.recordExtension(status)
+	checkpoint, isSizedNewFile := w.takeMergeCheckpoint(), status.HasOnlyExtension && w.hasOnlySizedNewFile()
 	if status.HasPositionalChange {
 		if err := w.mergeMissedSaves(ctx, &options); err != nil {
 			return err
@@ -213,6 +214,10 @@ func (w *workingCopy) commitChanges(ctx context.Context, options filedata.SaveOp
 	isMerged := status.HasPositionalChange && options.LockedRanges == nil && !options.IsConditional &&
 		evaluate(f, func() bool { return w.needsConditionalCommitLocked(checkpoint) })
 	options.IsConditional = options.IsConditional || isMerged
+	// The shard merges such a save with those of locked ranges, but it would replace any other.
+	if isSizedNewFile && !options.IsConditional && !evaluate(f, w.isOrphanedLocked) {
+		isMerged, options.KnownID = true, new(w.writer.GetStatus().Base.ID)
+	}
 	err := w.commitVersion(ctx, options)
 	if isMerged && errors.Is(err, filedata.ErrConflict) {
 		return w.undoMerge(ctx, checkpoint)

@@ -12,12 +12,21 @@ import (
 // requestView is the view whose pages the kernel blocks during the call, or nil.
 func (f *File) Truncate(ctx context.Context, caller *namespacepb.Caller, size int64, requestView *View) error {
 	f.saveOtherAppends(ctx, nil)
-	previousID, truncated, err := f.commitTruncation(ctx, caller, size)
-	if err != nil || !f.table.isGateway {
+	if !f.table.isGateway {
+		_, _, err := f.commitTruncation(ctx, caller, size)
 		return err
 	}
 	defer f.synchronizeOtherViews(ctx, requestView)
-	return f.rebaseSharedCopies(ctx, previousID, truncated, requestView)
+	copies, unlock, err := f.lockAndSaveSharedCopies(ctx)
+	defer unlock()
+	if err != nil {
+		return err
+	}
+	previousID, truncated, err := f.commitTruncation(ctx, caller, size)
+	if err != nil {
+		return err
+	}
+	return f.rebaseSharedCopies(ctx, copies, previousID, truncated, requestView)
 }
 
 // commitTruncation returns the id of the version that it has truncated, and a state that differs from that version

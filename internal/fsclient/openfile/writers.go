@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"slices"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
@@ -63,7 +64,7 @@ func (w *workingCopy) hasChangesOfSeveralOpensLocked() bool {
 }
 
 // hasIndependentChangesLocked reports whether w may have changes that are complete without the next write through h:
-// those of another open, or a database's transactions.
+// those of another open, or a database's transactions. The caller holds w.mu.
 func (w *workingCopy) hasIndependentChangesLocked(h *Handle) bool {
 	f := w.file
 	if (w == f.lockingCopy || w == h.view.mapping.copy) && w.hasChangesOfSeveralOpensLocked() {
@@ -74,7 +75,8 @@ func (w *workingCopy) hasIndependentChangesLocked(h *Handle) bool {
 			return true
 		}
 	}
-	return h.usesDotLock.Load() || h.isDatabaseOpenLocked() || h.sharesCopy && !f.table.isGateway
+	isRewrite := h.flags&syscall.O_TRUNC != 0 && w.footprint.hasUnsavedTruncation && !w.hasChangesOfSeveralOpensLocked()
+	return h.usesDotLock.Load() || h.isDatabaseOpenLocked() || h.sharesCopy && !f.table.isGateway && !isRewrite
 }
 
 // listEditorsLocked returns the processes on whose behalf the unsaved changes were made.
