@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -15,6 +16,13 @@ import (
 
 // signalDeliveryTimeout bounds the wait for a signal that a thread keeps blocked.
 const signalDeliveryTimeout = time.Second
+
+// ignoredSignals receives the signals that end most producers, but that the Go runtime ignores.
+var ignoredSignals = make(chan os.Signal, 1)
+
+func init() {
+	signal.Notify(ignoredSignals, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGXCPU, syscall.SIGALRM)
+}
 
 // pipelineReader reports no io.EOF if the signal that ended the producer has reached this process too.
 // The runtime cancels ctx only later, when the incomplete input would already be saved.
@@ -45,6 +53,9 @@ func (r pipelineReader) Read(buffer []byte) (int, error) {
 		}
 	}
 	signal.Stop(r.signals) // This waits for the signals whose handlers have run.
+	if len(ignoredSignals) > 0 {
+		return byteCount, fmt.Errorf("the input may be incomplete after the signal %q", <-ignoredSignals)
+	}
 	if len(r.signals) == 0 {
 		return byteCount, err
 	}
@@ -52,9 +63,10 @@ func (r pipelineReader) Read(buffer []byte) (int, error) {
 	return byteCount, context.Cause(r.ctx)
 }
 
-// isSignalInDelivery reports whether SIGINT or SIGTERM is pending, or is blocked, as it is during any handler.
+// isSignalInDelivery reports whether one of those signals is pending, or is blocked, as it is during any handler.
 func isSignalInDelivery() bool {
-	const signalMask = 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGTERM-1)
+	const signalMask = 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGTERM-1) | 1<<(syscall.SIGUSR1-1) |
+		1<<(syscall.SIGUSR2-1) | 1<<(syscall.SIGXCPU-1) | 1<<(syscall.SIGALRM-1)
 	paths, _ := filepath.Glob("/proc/self/task/*/status")
 	for _, path := range paths {
 		status, _ := os.ReadFile(path) // The thread may have exited.

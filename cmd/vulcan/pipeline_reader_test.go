@@ -31,3 +31,11 @@ func TestPipelineReaderReportsNoEndOfInputAfterASignal(t *testing.T) {
 		stop()
 	}
 }
+
+func TestPipelineReaderFailsAfterASignalThatTheRuntimeIgnores(t *testing.T) {
+	for _, number := range []syscall.Signal{syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGXCPU, syscall.SIGALRM} {
+		require.NoError(t, syscall.Kill(os.Getpid(), number))
+		_, err := io.ReadAll(newPipelineReader(t.Context(), strings.NewReader("partial")))
+		require.ErrorContains(t, err, number.String())
+	}
+}

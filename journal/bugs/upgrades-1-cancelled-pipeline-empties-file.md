@@ -4,6 +4,8 @@
 - **Symptom.** After SIGTERM to the process group, the file had 0 bytes in 12 of 200 rounds.
 - **Cause.** The producer's exit ended the input before the Go runtime had delivered the signal to the context.
 - **Fix.** At the end of its input, `put` waits until no such signal is pending or in a handler. The script then passed 400 of 400 rounds.
+- **probes-4.** A model that tested the fix found the same with SIGUSR1, SIGUSR2, SIGXCPU and SIGALRM, which the Go runtime ignores. `put -` now fails after them, even if its producer survives.
 - **Limit.** A producer that is killed before `put` gets its signal cannot be distinguished from one that has finished.
+  Nor can a closed input, which the runtime replaces with `/dev/null`, from Python's `DEVNULL`.
 - **Cost.** About 10 ms per `put -`.
-- **Test.** `TestPipelineReaderReportsNoEndOfInputAfterASignal`
+- **Test.** `TestPipelineReaderReportsNoEndOfInputAfterASignal`, `TestPipelineReaderFailsAfterASignalThatTheRuntimeIgnores`
