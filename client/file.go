@@ -224,6 +224,7 @@ func (f *File) CopyRange(source *File, sourceOffset, offset, length int64) (coun
 		if err := cmp.Or(checkOffset(sourceOffset), checkOffset(length), f.checkWriteOffset(offset)); err != nil {
 			return err
 		}
+		source.reportRead()
 		count, err = f.handle.CopyRange(f.ctx, f.getActor(), source.handle, sourceOffset, offset, length)
 		return err
 	}

@@ -57,6 +57,10 @@ func requireReadsAdvanceMtime(t *testing.T, f fixture) {
 	for reader, readFile := range map[string]func(string) string{
 		"another mount": func(name string) string { return readWholeFile(t, openFile(t, f.b+"/"+name, os.O_RDWR)) },
 		"a Go client":   func(name string) string { return readWithClient(running, name) },
+		"a clone": func(name string) string {
+			f.RequireCommand("clone", f.getNamespacePath(name), f.getNamespacePath(name+".clone"))
+			return loadFile(t, f.b+"/"+name+".clone")
+		},
 		"a closed client": func(name string) string {
 			exiting := connectClient()
 			defer exiting.Close()
