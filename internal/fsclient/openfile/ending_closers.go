@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -18,14 +19,37 @@ type endingCloser struct {
 	// killedPeers are the other processes that the signal to its process group was ending at closeTime.
 	killedPeers []procfs.ThreadID
 	closeTime   time.Time
+	// done is closed once the thread and those peers have closed their descriptors.
+	done chan struct{}
 }
 
+// exitingClosers maps an exiting thread to a func() *endingCloser. With one poller for each of its descriptors, the
+// reads of /proc would delay the Flush calls that they wait for.
+var exitingClosers sync.Map
+
+// newEndingCloser returns the same value for all descriptors of one exit.
 func newEndingCloser(closer Actor) *endingCloser {
-	c := &endingCloser{Actor: closer, process: procfs.FindProcess(closer.Thread), closeTime: time.Now()}
-	if procfs.IsKilled(closer.Thread) {
-		c.killedPeers = procfs.ListKilledPeers(closer.Thread)
+	isExit := procfs.IsExiting(closer.Thread) // After an execve, the thread can close descriptors again.
+	startPolling := func() *endingCloser {
+		c := &endingCloser{
+			Actor: closer, process: procfs.FindProcess(closer.Thread), closeTime: time.Now(), done: make(chan struct{}),
+		}
+		if procfs.IsKilled(closer.Thread) {
+			c.killedPeers = procfs.ListKilledPeers(closer.Thread)
+		}
+		go func() {
+			defer close(c.done)
+			if c.pollUntilClosed(); isExit {
+				exitingClosers.Delete(closer.Thread)
+			}
+		}()
+		return c
 	}
-	return c
+	if !isExit {
+		return startPolling()
+	}
+	getCloser, _ := exitingClosers.LoadOrStore(closer.Thread, sync.OnceValue(startPolling))
+	return getCloser.(func() *endingCloser)()
 }
 
 // isClosingDescriptors reports whether closer is in an exit or execve. A thread stops only at the end of that call.
@@ -34,8 +58,7 @@ func isClosingDescriptors(closer Actor) bool {
 		closer.IsInExecve != nil && closer.IsInExecve() && !procfs.IsStopped(closer.Thread)
 }
 
-// waitForSavesOfCloser returns once c and its peers have closed their descriptors, and those saves have ended.
-func (t *Table) waitForSavesOfCloser(ctx context.Context, c *endingCloser) {
+func (c *endingCloser) pollUntilClosed() {
 	// A peer that has not begun to exit may be stopped, or blocked on another file system.
 	isPeerRunning := func(peer procfs.ThreadID) bool {
 		return procfs.IsExiting(peer) || time.Since(c.closeTime) < pendingSaveTimeout && !procfs.HasEnded(peer)
@@ -43,6 +66,11 @@ func (t *Table) waitForSavesOfCloser(ctx context.Context, c *endingCloser) {
 	for isClosingDescriptors(c.Actor) || slices.ContainsFunc(c.killedPeers, isPeerRunning) {
 		time.Sleep(closeNoticePollInterval)
 	}
+}
+
+// waitForSavesOfCloser returns once c and its peers have closed their descriptors, and those saves have ended.
+func (t *Table) waitForSavesOfCloser(ctx context.Context, c *endingCloser) {
+	<-c.done
 	processes := append([]procfs.ThreadID{c.process}, c.killedPeers...)
 	saves := t.listOrphanedSaves(true, processes...)
 	// The ended address spaces have been written back by now. Other files may stay open after an execve.
