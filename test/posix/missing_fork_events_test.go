@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
@@ -44,4 +45,21 @@ func TestOrphansWithoutForkEvents(t *testing.T) {
 		"an orphan without the lock's descriptor is not fenced")
 	knownbug.ExpectFailure(t, "lost-lock-orphans", isUnrelatedFenced,
 		"an unrelated process with a new Unix session is fenced")
+}
+
+func TestMountWithABootTimeOffsetKeepsTheSaveRecordsOfOthers(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	job := startSteppedProgram(t, f.a, `
+fcntl.lockf(os.open(sys.argv[1], os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+os.write(os.open("output", os.O_WRONLY | os.O_CREAT), os.urandom(100000))
+send_line("written")
+signal.pause()`, f.b+"/lock")
+	job.requireLine("written")
+	lock := openFile(t, f.a+"/lock", os.O_RDWR)
+	defer f.pauseStorageNodes(t)()
+	require.NoError(t, job.command.Process.Kill())
+	waitUntil(t, "the job has exited", job.hasExited)
+	startClusterWithoutForkEvents(t)
+	require.ErrorIs(t, setRangeLock(lock, unix.F_SETLK, unix.F_WRLCK, 0, 1), unix.EAGAIN)
 }

@@ -36,7 +36,8 @@ const holderRecordFormat = "%d.%d.%d.%d.%d.%d.%d.%d.%d.%d.%d."
 // getHolderRecordPrefix returns the start of the path of each record of the mounts at mountPath.
 func getHolderRecordPrefix(mountPath string) string {
 	namespace, _ := os.Readlink("/proc/self/ns/pid") // Without /proc, no holder is visible.
-	digest := sha256.Sum256([]byte(namespace + mountPath))
+	// With another offset, a mount would take the process of a record for an exited one, and remove the record.
+	digest := sha256.Sum256([]byte(namespace + procfs.ReadBootTimeOffset() + mountPath))
 	return fmt.Sprintf("%s/vulcan-lock.%x.", holderRecordDirectory, digest[:8])
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"maps"
-	"os"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -41,8 +39,7 @@ var forks = forkTree{nodes: make(map[ThreadID]*forkNode)}
 
 // WatchForks records the forks in this PID namespace, from its first call until this process exits.
 var WatchForks = sync.OnceValue(func() error {
-	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // It exists only with CONFIG_TIME_NS.
-	if regexp.MustCompile(`boottime.*[1-9]`).Match(offsets) {
+	if ReadBootTimeOffset() != "" {
 		return errors.New("perf events do not use the boottime offset of this time namespace")
 	}
 	rings, err := openForkRings()

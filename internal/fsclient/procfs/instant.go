@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"regexp"
 	"strconv"
 	"sync"
 
@@ -54,6 +55,12 @@ func ReadInstant() (instant Instant) {
 
 // ReadTick returns the present Instant.Tick.
 func ReadTick() int64 { return readBootTimeNs() / nanosecondsPerTick }
+
+// ReadBootTimeOffset describes what the time namespace of this process adds to each Instant. It returns "" for 0.
+var ReadBootTimeOffset = sync.OnceValue(func() string {
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // It exists only with CONFIG_TIME_NS.
+	return string(regexp.MustCompile(`boottime.*[1-9].*`).Find(offsets))
+})
 
 func readBootTimeNs() int64 {
 	var now unix.Timespec
