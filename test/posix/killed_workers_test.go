@@ -19,5 +19,5 @@ for worker in workers:
     os.kill(worker, signal.SIGKILL)
 for worker in workers:
     os.waitpid(worker, 0)`)
-	require.Less(t, f.readMetric(t, 0, "process_cpu_seconds_total"), 30.0)
+	require.Less(t, f.readMetric(t, 0, "process_cpu_seconds_total"), 30)
 }
