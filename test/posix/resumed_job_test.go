@@ -35,12 +35,26 @@ func TestResumedJob(t *testing.T) {
 		testKillDuringAChangeOfLeaderAnnouncesTheAppend,
 		testStatOutlastsALongOutage,
 		testStatCountsADelayedRewrite,
+		testLocalOpenCountsADelayedRewrite,
+		testStatOfABindMountCountsTheDelayedBytes,
 		testDelayedBytesLandBetweenFstatAndOpen,
 	)
 }
 
 func killAppenderDuringOutage(t *testing.T, f fixture) (resumeStorage func()) {
 	job := startUnsavedWriter(t, f, "os.O_APPEND", "")
+	resumeStorage = f.pauseStorageNodes(t)
+	job.killProcess()
+	return resumeStorage
+}
+
+// killWriterDuringOutage kills a job that has written 100 bytes to the existing file through an open with flags.
+func killWriterDuringOutage(t *testing.T, f fixture, flags string) (resumeStorage func()) {
+	job := startSteppedProgram(t, f.a, `
+os.write(os.open("file", os.O_WRONLY | `+flags+`), os.urandom(100))
+send_line("written")
+signal.pause()`)
+	job.requireLine("written")
 	resumeStorage = f.pauseStorageNodes(t)
 	job.killProcess()
 	return resumeStorage
@@ -120,14 +134,7 @@ func testStatWaitsForASecondDelayedAppend(t *testing.T, f fixture) {
 	require.Zero(t, readSizeWithoutDelayedBytes(t, b))
 	resumeStorage()
 	require.Equal(t, t.Name(), loadFile(t, a))
-	job := startSteppedProgram(t, f.a, `
-os.write(os.open("file", os.O_WRONLY | os.O_APPEND), os.urandom(100))
-send_line("written")
-signal.pause()`)
-	job.requireLine("written")
-	resumeStorage = f.pauseStorageNodes(t)
-	job.killProcess()
-	time.AfterFunc(blockedCallDuration/2, resumeStorage)
+	time.AfterFunc(blockedCallDuration/2, killWriterDuringOutage(t, f, "os.O_APPEND"))
 	require.EqualValues(t, len(t.Name())+100, statPath(t, b).Size)
 }
 
@@ -168,17 +175,30 @@ func testStatCountsADelayedRewrite(t *testing.T, f fixture) {
 	for _, path := range []string{b, a} {
 		saveFile(t, a, "the previous version")
 		reader := openFile(t, path, os.O_RDONLY)
-		job := startSteppedProgram(t, f.a, `
-os.write(os.open("file", os.O_WRONLY | os.O_TRUNC), os.urandom(100))
-send_line("written")
-signal.pause()`)
-		job.requireLine("written")
-		resumeStorage := f.pauseStorageNodes(t)
-		job.killProcess()
+		resumeStorage := killWriterDuringOutage(t, f, "os.O_TRUNC")
 		require.EqualValues(t, len("the previous version"), statFile(t, reader).Size)
 		time.AfterFunc(longOutageDuration, resumeStorage)
 		require.EqualValues(t, 100, statPath(t, path).Size, path)
 	}
+}
+
+func testLocalOpenCountsADelayedRewrite(t *testing.T, f fixture) {
+	for _, flags := range []int{os.O_WRONLY | os.O_APPEND, os.O_RDWR, os.O_RDONLY} {
+		saveFile(t, f.a+"/file", "the previous version")
+		time.AfterFunc(2*blockedCallDuration, killWriterDuringOutage(t, f, "os.O_TRUNC"))
+		require.Equal(t, 100, seekFile(t, openFile(t, f.a+"/file", flags), io.SeekEnd), "flags %#x", flags)
+	}
+}
+
+func testStatOfABindMountCountsTheDelayedBytes(t *testing.T, f fixture) {
+	requireRoot(t)
+	target := t.TempDir() + "/bound"
+	saveFile(t, target, "")
+	saveFile(t, f.a+"/file", "")
+	require.NoError(t, unix.Mount(f.b+"/file", target, "", unix.MS_BIND, ""))
+	defer func() { require.NoError(t, unix.Unmount(target, unix.MNT_DETACH)) }()
+	time.AfterFunc(blockedCallDuration, killWriterDuringOutage(t, f, "os.O_APPEND"))
+	require.EqualValues(t, 100, statPath(t, target).Size)
 }
 
 func testDelayedBytesLandBetweenFstatAndOpen(t *testing.T, f fixture) {
@@ -236,4 +256,23 @@ func TestStatOfADelayedAppendTimesOut(t *testing.T) {
 	_, err := os.Stat(f.b + "/file")
 	require.ErrorIs(t, err, syscall.EIO)
 	require.NoError(t, os.Remove(f.b+"/file"))
+}
+
+func TestWaitForAnExpiredAppendDoesNotShortenTheNext(t *testing.T) {
+	const clientTimeout = 2 * longOutageDuration
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{
+		StorageCount: 3, MountCount: 2,
+		Configure: func(_ localcluster.Node, file *config.File) {
+			file.Client.Timeout.Duration, file.Meta.SessionTimeout.Duration = clientTimeout, 4*time.Second
+		},
+	}))
+	a, b := f.getPaths("file")
+	resumeStorage := killAppenderDuringOutage(t, f)
+	timeout := time.After(clientTimeout + blockedCallDuration)
+	runWhilePaused(t, f, 0, func() { require.Zero(t, statPath(t, b).Size) })
+	resumeStorage()
+	require.Empty(t, loadFile(t, a))
+	<-timeout
+	time.AfterFunc(blockedCallDuration, killWriterDuringOutage(t, f, "os.O_APPEND"))
+	require.EqualValues(t, 100, statFile(t, openFile(t, b, os.O_WRONLY|os.O_APPEND)).Size)
 }

@@ -43,10 +43,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 			return err
 		})
 	default:
-		if err = n.waitForDelayedSize(ctx, thread); err != nil {
-			break
-		}
-		attributes, err = n.view.Stat(ctx, thread)
+		attributes, err = n.statView(ctx, thread)
 		fs.recordSambaStat(thread, n, attributes.State)
 	}
 	if err == nil {
@@ -55,20 +52,28 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	return fs.toStatus(err)
 }
 
-// waitForDelayedSize keeps a stat by name from reporting a size that the save of a killed process is about to change.
-func (n *kernelNode) waitForDelayedSize(ctx context.Context, thread threadID) error {
-	if !n.inode.file.MayHaveDelayedSize() {
-		return nil
+// statView is View.Stat. Except for an open file, it reports no size that the save of a killed process is about to
+// change.
+func (n *kernelNode) statView(ctx context.Context, thread threadID) (openfile.Attributes, error) {
+	wasDelayed := n.inode.file.MayHaveDelayedSize()
+	// No lookup precedes the stat of a bind-mounted file, so only this call may find that save.
+	attributes, err := n.view.Stat(ctx, thread)
+	if err != nil || !wasDelayed && !n.inode.file.MayHaveDelayedSize() {
+		return attributes, err
 	}
 	call := systemcall.Wait(int(thread))
-	if !call.IsStatByPath() && (call != systemcall.Call{} || n.view.HasHandles()) {
-		return nil
+	_, isFstat := call.GetStatDescriptor()
+	if !call.IsStatByPath() && (!isFstat && call != systemcall.Call{} || n.view.HasHandles()) {
+		return attributes, nil
 	}
 	hasWaited, err := n.inode.file.WaitForDelayedSize(ctx)
 	if err == nil && hasWaited && call.IsStatByPath() && n.view.HasHandles() {
-		return syscall.ESTALE // Those handles may keep n at the old version, so the kernel must repeat the lookup.
+		err = syscall.ESTALE // Those handles may keep n at the old version, so the kernel must repeat the lookup.
 	}
-	return err
+	if err != nil {
+		return openfile.Attributes{}, err
+	}
+	return n.view.Stat(ctx, thread)
 }
 
 // getAttributes returns the inode's newest attributes with the size and mtime

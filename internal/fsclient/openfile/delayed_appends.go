@@ -34,8 +34,8 @@ const delayedAppendPollInterval = 500 * time.Millisecond
 type delayedAppendState struct {
 	// announcementCount is the number of this mount's announcements.
 	announcementCount int
-	// versionID is the version to which the next two fields apply.
-	versionID uint64
+	// The next two fields apply to the version versionID, and to the announcement of session unless that is 0.
+	versionID, session uint64
 	// isSizeReported is set if a call may have returned a size that omits another mount's announced append.
 	isSizeReported bool
 	// waitStart is when a call first waited for that append, or the zero value.
@@ -52,6 +52,7 @@ func (w *workingCopy) mayBeResumedLocked() bool {
 func (f *File) announceDelayedAppend(done <-chan struct{}) (ready <-chan struct{}) {
 	f.mu.Lock()
 	f.delayedAppend.announcementCount++
+	f.delayedAppend.waitStart = time.Time{}
 	f.mu.Unlock()
 	ctx, endAnnouncement := context.WithCancel(context.Background())
 	go func() {
@@ -133,7 +134,7 @@ func (f *File) WaitForDelayedSize(ctx context.Context) (hasWaited bool, _ error)
 			}
 		}
 		if time.Since(evaluate(f, f.startAppendWaitLocked)) > f.table.client.Timeout {
-			return true, fmt.Errorf("stat of inode %d: the changes of a killed process were not saved within "+
+			return true, fmt.Errorf("the changes of a killed process to inode %d were not saved within "+
 				"client.timeout: %w", f.number, syscall.EIO)
 		}
 	}
@@ -142,12 +143,16 @@ func (f *File) WaitForDelayedSize(ctx context.Context) (hasWaited bool, _ error)
 
 // orderOpenAfterDelayedAppend waits for another mount's announced append before an open with flags, or drops it. It
 // reports whether it has found a newer version.
-func (f *File) orderOpenAfterDelayedAppend(ctx context.Context, flags int) (hasNewerVersion bool, _ error) {
-	if f.table.cache == nil || flags&syscall.O_TRUNC != 0 || !evaluate(f, f.mayHaveRemoteSaveLocked) {
+func (f *File) orderOpenAfterDelayedAppend(ctx context.Context, flags int) (hasNewerVersion bool, err error) {
+	if f.table.cache == nil || flags&syscall.O_TRUNC != 0 || !f.MayHaveDelayedSize() {
 		return false, nil
 	}
 	knownID := evaluate(f, f.getNewestIDLocked)
-	err := f.waitForDelayedAppend(ctx, IsWritable(flags) && flags&syscall.O_APPEND != 0)
+	if evaluate(f, f.hasDelayedRewriteLocked) {
+		_, err = f.WaitForDelayedSize(ctx)
+	} else if evaluate(f, f.mayHaveRemoteSaveLocked) {
+		err = f.waitForDelayedAppend(ctx, IsWritable(flags) && flags&syscall.O_APPEND != 0)
+	}
 	return evaluate(f, f.getNewestIDLocked) != knownID, err
 }
 
@@ -180,6 +185,21 @@ func (f *File) waitForDelayedAppend(ctx context.Context, isAppender bool) error 
 func (f *File) resetOutdatedAppendWaitLocked() {
 	if state := &f.delayedAppend; state.versionID != f.getNewestIDLocked() {
 		state.versionID, state.isSizeReported, state.waitStart = f.getNewestIDLocked(), false, time.Time{}
+	}
+}
+
+// observeAnnouncement takes the result of a probe, which may be nil. It clears the state of an earlier announcement
+// that has ended with its session, and so without a newer version.
+func (f *File) observeAnnouncement(lock *namespacepb.Lock) {
+	if lock.GetPid() != delayedAppendPid {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	state := &f.delayedAppend
+	if state.session != lock.Session {
+		state.isSizeReported = state.isSizeReported && state.session == 0
+		state.session, state.waitStart = lock.Session, time.Time{}
 	}
 }
 

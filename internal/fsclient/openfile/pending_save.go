@@ -129,12 +129,13 @@ func (f *File) probeSaveLocks(ctx context.Context, wait time.Duration) (pid uint
 	}
 	meta, probe := f.table.client.Meta, namespacepb.NewLockProbe(namespacepb.LockClass_LOCK_CLASS_SAVE)
 	conflict, err := meta.GetConflictingLock(ctx, f.number, probe)
-	if err != nil || conflict.GetPid() == delayedAppendPid {
+	if f.observeAnnouncement(conflict); err != nil || conflict.GetPid() == delayedAppendPid {
 		ctxtime.Sleep(ctx, min(wait, CloseDelay))
 		return conflict.GetPid(), err
 	}
 	probe = namespacepb.NewLockProbe(namespacepb.LockClass_LOCK_CLASS_MAPPING)
 	conflict, err = meta.GetLastingConflict(ctx, f.number, probe, wait)
+	f.observeAnnouncement(conflict)
 	return conflict.GetPid(), err
 }
 
@@ -297,6 +298,7 @@ func (f *File) waitForPendingSave(ctx context.Context) error {
 			return err
 		}
 		if conflict.GetPid() == delayedAppendPid { // Its mount may have died, so all lookups share one timeout.
+			f.observeAnnouncement(conflict)
 			deadline = evaluate(f, f.startAppendWaitLocked).Add(pendingSaveTimeout)
 		}
 		isHeld = conflict != nil && (conflict.Pid == closingSavePid || time.Now().Before(deadline))
