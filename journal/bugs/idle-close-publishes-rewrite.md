@@ -7,3 +7,5 @@
 - **Fix:** a close saves nothing if all unsaved changes are writes through other handles that are still open. `fsync` still saves them. So
   does a close after a lock, in a database, or beside unsaved stores, which may be the closer's own.
 - **Test:** `TestDivergedHandles/IdleCloseAfterSendfilePublishesNoRewrite`.
+- **Remains** (leases-7): the close still saves after a refused lock call, or if the rewrite has pending times. The expected failure is
+  `TestMappedWorkers/IdleCloseBesidePendingTimes`.

@@ -23,9 +23,14 @@
   reads the overlap, so it waits in a storage outage.
 - **Remains:** the mapping misses the open's unsaved writes. And the save still replaces the stores if the mapping has left no evidence:
   another open maps the file after it and reads its pages first, and it ends before the save. Those requests are an independent writer's.
-- **Also remains:** workers that open at different times, and call `fsync` between the header and `mmap`, lost rows in 2 of 60 runs, and
-  in 17 of 60 before. The likely cause, not traced: a header that is saved before any store counts as an independent writer's, so later
-  opens get other pages. Workers that create and extend the file got `SIGBUS` in 2 of 60 runs, before and after.
+- **Also remains** (leases-6, forks-7): the evidence is missed after `mprotect`, or if another open of the same process is read-only or has read
+  pages, and has no mapping. `copy_file_range` misses the stores without an error, and they undo a later `ftruncate`.
+  `TestMappedWorkers/StoresWithoutEvidence` is the expected failure.
+- **Second fix:** workers that call `fsync` between the header and `mmap` lost rows. A trace showed that a header saved before any
+  writeback counted as an independent writer's, so later opens got other pages. The mapped copy now moves to a version with exactly its
+  bytes. Eight concurrent workers lost rows in 24 of 93 runs before both fixes, and in 0 of 401 after. The test is
+  `TestMappedWorkers/SavedHeaderKeepsLaterOpensCoherent`. Above 16 MiB the comparison needs a version that derives from the mapped one.
+  [leases-1](leases-1-identical-header-mixes-writers.md) narrowed the merge.
 - **Tests:** in `TestOwnMapping`, `WorkersWithOneHeaderKeepTheirStores`, `SaveThatWouldUndoOwnStoreFails`,
   `WriteBeforeAMappingWithoutRequests`, and the expected failure `MappingShowsOwnEarlierWrite`. For the undone attempt, also
   `TestRefusedWritesBesideMappings/FaultAfterLargeWriteFailsNoSave`.

@@ -144,34 +144,48 @@ func (h *Handle) isForeignCopyLocked(w *workingCopy) bool {
 func (h *Handle) hasOnlyForeignWritesLocked() bool {
 	f, w := h.file, h.copy
 	if w == nil || w != h.view.mapping.copy || h.sharesCopy || h.hasRequestedLock.Load() || f.role != roleNone ||
-		w.failure != nil || w.pending.mtime != nil || w.pending.atime != nil {
+		w.failure != nil || w.hasPendingTimesLocked() {
 		return false
 	}
 	for writer := range w.writers {
-		if writer.handle == h || writer.isWriteback || writer.handle.isClosing.Load() {
+		mayBeOwn := writer.handle == h || h.isReopen || writer.handle.isReopen
+		if mayBeOwn || writer.isWriteback || writer.handle.isClosing.Load() {
 			return false
 		}
 	}
 	return len(w.writers) > 0
 }
 
-// rejectConflictingSave keeps the mapped copy w on its version, and reports true, if w has writes or locks but no
-// stores, and cannot merge with the save of a private copy on v. That save then counts as an independent writer's.
-// The caller holds w.mu.
-func (v *View) rejectConflictingSave(w *workingCopy) bool {
+// hasConflictingSaveLocked reports whether the mapped copy w has writes or locks but no stores, and cannot merge with
+// the save of a private copy on v. The caller holds w.mu.
+func (v *View) hasConflictingSaveLocked(w *workingCopy) bool {
 	f := v.file
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	dependsOnBase := w.status.Dirty || len(w.footprint.getWrittenRanges()) > 0 || w.lockSession != 0
 	if !v.isMappingBehindLocked() || v.mapping.copy != w || !dependsOnBase ||
 		w.unshared.hasStores || f.role != roleNone {
 		return false
 	}
 	_, decision := f.saves.findForeignRanges(w.footprint, w.status.Base.ID, f.getNewestIDLocked())
-	if decision == replaceMissedSaves {
+	return decision == replaceMissedSaves
+}
+
+// resolveConflictingSave keeps w on its version, unless that save has the same bytes. The save then counts as an
+// independent writer's. The caller holds w.mu.
+func (v *View) resolveConflictingSave(ctx context.Context, w *workingCopy) error {
+	f := v.file
+	if err := f.saveMu.lock(ctx); err != nil {
+		return err
+	}
+	defer f.saveMu.unlock()
+	if w.adoptIdenticalVersion(ctx) {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if ctx.Err() == nil && v.hasConflictingSaveLocked(w) {
 		v.mapping.groupVersionID = w.status.Base.ID
 	}
-	return decision == replaceMissedSaves
+	return ctx.Err()
 }
 
 // hasOutdatedShorterCopyLocked reports whether h has a clean copy of another version than its view's larger mapped

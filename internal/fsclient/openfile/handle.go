@@ -37,6 +37,8 @@ type Handle struct {
 	isRegisteredReader bool
 	// isCreator is set if the open created the file.
 	isCreator bool
+	// isReopen is set if the open joined the writer of a descriptor, through /proc/self/fd.
+	isReopen bool
 	// sharesCopy is set for the handles of a gateway and of PostgreSQL; see gateway.go.
 	sharesCopy bool
 	// usesDirectIO is set if read and write bypass the page cache.

@@ -99,6 +99,7 @@ func (v *View) recordKernelSizeLocked(size int64) { v.cache.maxSize = max(v.cach
 
 // markGrownLocked records that the kernel's size may be below that of w.
 func (v *View) markGrownLocked(w *workingCopy) {
+	v.isGrownOnlyByOpens = false
 	if previous := v.cache.grownCopy; previous == nil || previous.referenceCount == 0 ||
 		previous.status.Size < w.status.Size {
 		v.cache.grownCopy = w
@@ -167,7 +168,7 @@ func (v *View) sendCopySize(ctx context.Context) error {
 		}
 		return size
 	}
-	if !evaluate(f, v.hasGrownCopyLocked) {
+	if !evaluate(f, v.needsCopySizeLocked) {
 		return nil
 	}
 	if err := v.contentMu.lock(ctx); err != nil {
@@ -224,8 +225,14 @@ func (v *View) sendNewestSize(ctx context.Context) error {
 	return nil
 }
 
-func (v *View) hasGrownCopyLocked() bool {
+func (v *View) needsCopySizeLocked() bool {
 	return v.cache.grownCopy != nil && v.file.table.cache != nil
+}
+
+// hasGrownCopyLocked is needsCopySizeLocked for a READ. That must not wait for an open, which may be waiting for the
+// inode lock of a write that needs the pages of the READ.
+func (v *View) hasGrownCopyLocked() bool {
+	return v.needsCopySizeLocked() && !v.isGrownOnlyByOpens
 }
 
 func (v *View) usesCopyLocked(w *workingCopy) bool {
@@ -234,7 +241,7 @@ func (v *View) usesCopyLocked(w *workingCopy) bool {
 
 // synchronizeGrowth follows a call that may have moved a working copy of v to a longer version.
 func (v *View) synchronizeGrowth(ctx context.Context) {
-	if evaluate(v.file, v.hasGrownCopyLocked) {
+	if evaluate(v.file, v.needsCopySizeLocked) {
 		v.synchronize(ctx)
 	}
 }
@@ -292,7 +299,9 @@ func (h *Handle) synchronizeAtOpen(ctx context.Context, request OpenRequest) err
 	// The open of an appender applies truncations that its lookup did not report.
 	isTruncated := request.isAppendingOnly() && v.content.preview == nil && h.copy.status.Size < v.content.getSize()
 	if isUpdateView || v.cache.isSizeUnknown {
+		isOnlyCause := v.cache.grownCopy == nil || v.isGrownOnlyByOpens
 		v.markGrownLocked(h.copy)
+		v.isGrownOnlyByOpens = isOnlyCause
 	}
 	f.mu.Unlock()
 	if v.synchronize(ctx); !isUpdateView && !isTruncated {

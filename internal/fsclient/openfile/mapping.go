@@ -128,8 +128,8 @@ func (v *View) catchUpMapping(ctx context.Context) error {
 	defer w.release()
 	defer v.file.SynchronizeViews(ctx)
 	return w.runExclusively(ctx, func() error {
-		if v.rejectConflictingSave(w) {
-			return nil
+		if evaluate(v.file, func() bool { return v.hasConflictingSaveLocked(w) }) {
+			return v.resolveConflictingSave(ctx, w)
 		}
 		if err := w.commit(ctx, filedata.SaveOptions{}); err != nil {
 			return err
@@ -198,11 +198,7 @@ func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 	f.mu.Unlock()
 	defer w.release()
 	mapCopy := func() (err error) {
-		if evaluate(f, v.hasOnlyUnobservedHandlesLocked) {
-			if err := f.Refresh(ctx); err != nil {
-				return err
-			}
-		}
+		// It asks for no newer version, because the length of a mapping or sendfile may be the size of this one.
 		f.mu.Lock()
 		state, newestID := v.mapping, f.getNewestIDLocked()
 		f.mu.Unlock()
@@ -222,14 +218,6 @@ func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 		return err
 	}
 	return true, f.retryOnNewest(ctx, func() error { return w.runExclusively(ctx, mapCopy) })
-}
-
-// hasOnlyUnobservedHandlesLocked reports whether no program has seen a byte or the size of v. Otherwise the first read
-// of pages looks for no newer version, because the length of a mapping or sendfile may be that size.
-func (v *View) hasOnlyUnobservedHandlesLocked() bool {
-	return !slices.ContainsFunc(v.handles, func(h *Handle) bool {
-		return h.isReader || h.copy.wasObserved || h.copy.writer.GetStatus().Used
-	})
 }
 
 func (v *View) setMappedCopyLocked(w *workingCopy) {

@@ -82,7 +82,7 @@ func (h *Handle) inspectMappings(thread procfs.ThreadID) (isMapped, allowsStores
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
 	for _, other := range h.file.handles {
-		if other != h && other.mappingEvidence != noKnownMapping && !other.isClosing.Load() &&
+		if other != h && (other.isReader || other.mappingEvidence != noKnownMapping) && !other.isClosing.Load() &&
 			other.getMappingProcessLocked() == process {
 			mappingCount--
 		}

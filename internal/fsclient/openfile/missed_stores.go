@@ -15,6 +15,8 @@ import (
 // copy, and its writes to its own. If the two overlap, the save of its writes would undo its stores. So they merge if
 // the overlapping bytes are identical, as when each worker writes the same header. Otherwise that save fails: the pages
 // did not show the writes, so a store that restores an overwritten value leaves no trace.
+//
+// A handle without evidence of a mapping may be an independent writer, so it never merges; see redundant_save.go.
 
 // missedStores holds the fields of a working copy for those rules. File.mu guards them.
 type missedStores struct {
@@ -25,6 +27,8 @@ type missedStores struct {
 	mayBeOwn bool
 	// mergesIdenticalBytes is set in both copies.
 	mergesIdenticalBytes bool
+	// isRedundant is set from a save that found all changes in the newest version until the next edit.
+	isRedundant bool
 }
 
 // recordMissedStoresLocked notes a writeback to w in the private copies of v.
@@ -39,6 +43,7 @@ func (w *workingCopy) recordMissedStoresLocked(v *View, start, end int64) {
 
 // dropOverwrittenStoresLocked follows an edit of w, whose size was previousSize. The caller holds w.mu.
 func (w *workingCopy) dropOverwrittenStoresLocked(previousSize int64) {
+	w.missedStores.isRedundant = false
 	w.missedStores.ranges.RemoveAll(w.editedRanges)
 	if w.status.Size < previousSize {
 		w.missedStores.ranges.Remove(w.status.Size, math.MaxInt64)
@@ -47,6 +52,7 @@ func (w *workingCopy) dropOverwrittenStoresLocked(previousSize int64) {
 
 // dropSavedStoresLocked follows a move of w to a version that includes or has replaced all saved stores.
 func (w *workingCopy) dropSavedStoresLocked() {
+	w.missedStores.isRedundant = false
 	if missed := &w.missedStores; missed.source != nil && !missed.source.hasMappedStoresLocked() {
 		missed.ranges, missed.source = nil, nil
 	}
@@ -64,11 +70,30 @@ func (h *Handle) attributeMissedStores() {
 	mayHaveStored := h.mayHaveStored()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if hasMissedStores() {
+	if mayHaveStored && hasMissedStores() {
 		missed := &h.copy.missedStores
-		missed.mayBeOwn = missed.mayBeOwn || mayHaveStored
+		missed.mayBeOwn = true
 		missed.mergesIdenticalBytes, missed.source.missedStores.mergesIdenticalBytes = true, true
 	}
+}
+
+// isMappedGroupVersionLocked reports whether a handle of a mapped view has saved or opened the version id last.
+func (f *File) isMappedGroupVersionLocked(id uint64) bool {
+	return slices.ContainsFunc(f.views, func(v *View) bool {
+		return v.mapping.copy != nil && v.mapping.groupVersionID == id
+	})
+}
+
+// matchesVersion reports whether w and version have the same bytes in ranges.
+func (w *workingCopy) matchesVersion(
+	ctx context.Context, version filedata.Version, ranges filedata.RangeSet,
+) (bool, error) {
+	reader, err := w.file.table.client.Files.OpenReader(ctx, version)
+	if err != nil {
+		return false, err
+	}
+	defer reader.Close()
+	return w.hasIdenticalBytes(ctx, reader, ranges)
 }
 
 // omitIdenticalWrites returns the footprint that decides whether w merges with history, which ends in newest. That
@@ -77,7 +102,12 @@ func (h *Handle) attributeMissedStores() {
 func (w *workingCopy) omitIdenticalWrites(
 	ctx context.Context, history saveHistory, newest filedata.Version,
 ) (*footprint, error) {
-	baseID := w.writer.GetStatus().Base.ID
+	f, status := w.file, w.writer.GetStatus()
+	if w.footprint.hasUnsavedTruncation && status.Size < newest.Size ||
+		!evaluate(f, func() bool { return f.isMappedGroupVersionLocked(newest.ID) }) {
+		return w.footprint, nil
+	}
+	baseID := status.Base.ID
 	var foreign, overlap filedata.RangeSet
 	for _, save := range history {
 		if save.id > baseID {
@@ -92,12 +122,7 @@ func (w *workingCopy) omitIdenticalWrites(
 	if _, decision := history.findForeignRanges(disjoint, baseID, newest.ID); decision != mergeMissedSaves {
 		return w.footprint, nil
 	}
-	reader, err := w.file.table.client.Files.OpenReader(ctx, newest)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	if isIdentical, err := w.hasIdenticalBytes(ctx, reader, overlap); !isIdentical {
+	if isIdentical, err := w.matchesVersion(ctx, newest, overlap); !isIdentical {
 		return w.footprint, err
 	}
 	return disjoint, nil

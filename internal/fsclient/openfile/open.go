@@ -244,6 +244,7 @@ func (v *View) attachLocked(ctx context.Context, h *Handle, request preparedOpen
 	case action == joinWriter:
 		writers := slices.DeleteFunc(slices.Clone(v.handles), func(other *Handle) bool { return other.isReader })
 		h.copy = cmp.Or(v.findHandleLocked(request.Thread, writers), writers[0]).copy.retainLocked()
+		h.isReopen = true
 	case h.IsWritable() || h.sharesCopy:
 		err = v.attachWriterLocked(ctx, h, request)
 	default:

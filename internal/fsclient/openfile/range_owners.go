@@ -50,7 +50,9 @@ func (owners *rangeOwners) transferRanges(previous, next rangeOwner) {
 
 // assignOpenIndexLocked numbers a new handle that can store to a mapping.
 func (h *Handle) assignOpenIndexLocked() {
-	if h.canMapForWriting() {
+	if h.isReopen {
+		h.openIndex = 1 // It may continue the writer of any earlier stores.
+	} else if h.canMapForWriting() {
 		h.file.lastOpenIndex++
 		h.openIndex = h.file.lastOpenIndex
 	}

@@ -188,6 +188,9 @@ func (w *workingCopy) commitChanges(ctx context.Context, options filedata.SaveOp
 	if failure := evaluate(f, func() error { return w.failure }); failure != nil || !status.Dirty {
 		return failure
 	}
+	if evaluate(f, w.hasOnlyRedundantChangesLocked) {
+		return nil
+	}
 	if err := w.comparePages(ctx); err != nil {
 		return err
 	}
@@ -204,6 +207,9 @@ func (w *workingCopy) commitChanges(ctx context.Context, options filedata.SaveOp
 		}
 		if options.LockedRanges = w.findCoveringLocks(); options.LockedRanges == nil && !options.IsConditional {
 			if err := evaluate(f, w.checkUnsharedSaveLocked); err != nil {
+				return err
+			}
+			if isRedundant, err := w.detectRedundantSave(ctx); isRedundant || err != nil {
 				return err
 			}
 			if err := w.checkMissedStores(ctx); err != nil {

@@ -71,6 +71,8 @@ type View struct {
 	handOffSource *workingCopy
 	mapping       mapping
 	cache         cacheState
+	// isGrownOnlyByOpens is set if only opens, which wait for the kernel's size themselves, have set cache.grownCopy.
+	isGrownOnlyByOpens bool
 	// synchronizationCount is the number of unserved calls of startSynchronization.
 	synchronizationCount atomic.Int32
 	// wasRead is set by the first read of any reader. Later ones may be served from the page cache.

@@ -64,8 +64,6 @@ type workingCopy struct {
 	isOnlyTruncated bool
 	// isUnreadCreation is set from a create with O_TRUNC until the first read.
 	isUnreadCreation bool
-	// wasObserved is set once a read, fstat or SEEK_END has chosen the version of an unused copy.
-	wasObserved bool
 	// isTruncatingAppend is set if the last unsaved changes were an O_TRUNC with O_APPEND, and appends.
 	isTruncatingAppend bool
 	// isCommitting is set from the start of a commit until its result is recorded.
@@ -193,11 +191,7 @@ func (w *workingCopy) moveForRead(ctx context.Context, offset int64) error {
 	if err := w.adoptRecipientVersion(ctx, offset == 0); err != nil {
 		return err
 	}
-	w.file.mu.Lock()
-	w.wasObserved = true
-	isUnusedCreation := w.isUnusedCreationLocked()
-	w.file.mu.Unlock()
-	if isUnusedCreation {
+	if evaluate(w.file, w.isUnusedCreationLocked) {
 		return w.rebaseOntoNewest(ctx, true)
 	}
 	return w.followNewestVersion(ctx, true)

@@ -144,5 +144,10 @@ func (h *Handle) isUnrelatedProcess(closer Actor) bool {
 		return writer.process == process || writer.lockOwner == closer.LockOwner ||
 			writer.process == 0 && writer.lockOwner == 0
 	}
-	return !evaluate(h.file, func() bool { return h.hasWriterLocked(mayBeCloser) })
+	return !evaluate(h.file, func() bool {
+		// The kernel writes back the stores of all mappings through one handle.
+		mapped := h.view.mapping.copy
+		return h.hasWriterLocked(mayBeCloser) ||
+			h.mappingEvidence != noKnownMapping && mapped != nil && mapped == h.copy && mapped.hasMappedStoresLocked()
+	})
 }

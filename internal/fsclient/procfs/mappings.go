@@ -15,6 +15,8 @@ import (
 type fileMapping struct {
 	fileID
 	isShared, isWritable, startsAtZero bool
+	// isContinuation is set if the line extends the previous one, as after madvise or mprotect of a part of a mapping.
+	isContinuation bool
 }
 
 // listMappings returns the mappings of files with this inode number in the process of thread. It takes the exec lock.
@@ -24,6 +26,7 @@ func listMappings(thread ThreadID, inode uint64) (mappings []fileMapping) {
 		return nil
 	}
 	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", thread))
+	var previousEnd, previousEndOffset uint64
 	for line := range strings.Lines(string(content)) {
 		fields := strings.Fields(line)
 		if len(fields) <= inodeIndex || fields[inodeIndex] != strconv.FormatUint(inode, 10) {
@@ -31,12 +34,17 @@ func listMappings(thread ThreadID, inode uint64) (mappings []fileMapping) {
 		}
 		var major, minor uint32
 		_, _ = fmt.Sscanf(fields[deviceIndex], "%x:%x", &major, &minor)
+		var start, end uint64
+		_, _ = fmt.Sscanf(fields[0], "%x-%x", &start, &end)
+		offset, _ := strconv.ParseUint(fields[offsetIndex], 16, 64)
 		mappings = append(mappings, fileMapping{
-			fileID:       fileID{unix.Mkdev(major, minor), inode},
-			isShared:     strings.HasSuffix(fields[permissionsIndex], "s"),
-			isWritable:   strings.Contains(fields[permissionsIndex], "w"),
-			startsAtZero: strings.Trim(fields[offsetIndex], "0") == "",
+			fileID:         fileID{unix.Mkdev(major, minor), inode},
+			isShared:       strings.HasSuffix(fields[permissionsIndex], "s"),
+			isWritable:     strings.Contains(fields[permissionsIndex], "w"),
+			startsAtZero:   offset == 0,
+			isContinuation: start == previousEnd && offset == previousEndOffset,
 		})
+		previousEnd, previousEndOffset = end, offset+end-start
 	}
 	return mappings
 }
@@ -76,8 +84,13 @@ func CountSharedMappings(thread ThreadID, inode uint64) (count int, allowsStores
 	go func() { result <- listMappings(thread, inode) }()
 	select {
 	case mappings := <-result:
-		mappings = slices.DeleteFunc(mappings, func(m fileMapping) bool { return !m.isShared })
-		return len(mappings), slices.ContainsFunc(mappings, func(m fileMapping) bool { return m.isWritable })
+		for _, m := range mappings {
+			allowsStores = allowsStores || m.isShared && m.isWritable
+			if m.isShared && !m.isContinuation {
+				count++
+			}
+		}
+		return count, allowsStores
 	case <-time.After(mappingScanTimeout):
 		return 0, false
 	}
