@@ -211,11 +211,13 @@ func testLockMovesAReader(f fixture) {
 
 func testAppendersLoseNothing(f fixture) {
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
-	first, second := f.a.openFile(flags).writeText("3"), f.a.openFile(flags).writeText("2")
+	first, second := f.a.openFile(flags).writeText("2"), f.a.openFile(flags)
 	f.b.openFile(flags).writeText("1").closeFile()
-	second.closeFile()
+	second.writeText("4")
 	first.closeFile()
-	require.Equal(f, "123", f.b.loadFile())
+	f.b.openFile(flags).writeText("3").closeFile()
+	second.closeFile()
+	require.Equal(f, "1234", f.b.loadFile())
 }
 
 // Samba refuses a durable reconnect if the times differ from those before its close.

@@ -3,6 +3,7 @@ package posix
 import (
 	"io"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
@@ -46,6 +47,8 @@ func TestSizeChangesBesideOtherOpens(t *testing.T) {
 		testTruncationPrecedesTwoExtensions,
 		testAppendsAfterDisjointHolePunches,
 		testAppendBesideTwoWritesPastTheEnd,
+		testWriteDoesNotRestoreTruncatedExtension,
+		testRedirectedOutputsKeepTheirOrder,
 	)
 }
 
@@ -55,6 +58,9 @@ func openWithUnsavedAppend(t *testing.T, path string) *os.File {
 	writeString(t, appender, "row;")
 	return appender
 }
+
+// keepAppendsUnsaved opens an idle writer, beside which the test's appenders act like those of unrelated processes.
+func keepAppendsUnsaved(t *testing.T, path string) { openFile(t, path, os.O_WRONLY) }
 
 // storeFirstByte changes the first byte of file to "H" through a mapping, and closes file.
 func storeFirstByte(t *testing.T, file *os.File) {
@@ -259,6 +265,7 @@ func testUpdateByAnAppenderKeepsClosedAppend(t *testing.T, f fixture) {
 		a, b := f.getPaths(strconv.Itoa(len(expected)))
 		for _, otherPath := range []string{a, b} {
 			saveFile(t, a, "head;")
+			keepAppendsUnsaved(t, a)
 			updater, other := openWithUnsavedAppend(t, a), openFile(t, otherPath, os.O_WRONLY|os.O_APPEND)
 			writeString(t, other, "other;")
 			require.NoError(t, other.Close())
@@ -428,6 +435,7 @@ func testWriteAfterAnotherTruncationKeepsTrailingHole(t *testing.T, f fixture) {
 // openWithMissedAppend returns an appender of path whose unsaved "first;" at offset 5 precedes a saved "row;".
 func openWithMissedAppend(t *testing.T, path string) *os.File {
 	saveFile(t, path, "head;")
+	keepAppendsUnsaved(t, path)
 	appender := openFile(t, path, os.O_WRONLY|os.O_APPEND)
 	writeString(t, appender, "first;")
 	require.NoError(t, openWithUnsavedAppend(t, path).Close())
@@ -507,4 +515,25 @@ func testAppendBesideTwoWritesPastTheEnd(t *testing.T, f fixture) {
 	require.NoError(t, first.Close())
 	require.NoError(t, second.Close())
 	expectOutcome(t, "extents-4", "old1;2;row;", "old\x00\x002;", loadFile(t, b))
+}
+
+func testWriteDoesNotRestoreTruncatedExtension(t *testing.T, f fixture) {
+	for flags, expected := range map[int]string{0: "N;23", os.O_APPEND: "0123N;"} {
+		a, b := f.getPaths(strconv.Itoa(flags))
+		saveFile(t, a, "0123456789")
+		writer, truncator := openFile(t, a, os.O_WRONLY|flags), openFile(t, a, os.O_WRONLY)
+		require.NoError(t, unix.Fallocate(int(writer.Fd()), 0, 0, 20))
+		require.NoError(t, truncator.Truncate(4))
+		writeString(t, writer, "N;")
+		require.NoError(t, truncator.Close())
+		require.NoError(t, writer.Close())
+		require.Equal(t, expected, loadFile(t, b))
+	}
+}
+
+func testRedirectedOutputsKeepTheirOrder(t *testing.T, f fixture) {
+	a, b := f.getPaths("log")
+	const script = `python3 -c 'import os; [os.write(1 + i % 2, b"%d;" % i) for i in range(5)]' >> "$0" 2>> "$0"`
+	require.NoError(t, exec.CommandContext(t.Context(), "sh", "-c", script, a).Run())
+	require.Equal(t, "0;1;2;3;4;", loadFile(t, b))
 }

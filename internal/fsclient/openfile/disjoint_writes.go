@@ -71,18 +71,16 @@ func (history saveHistory) findForeignRanges(
 	}
 }
 
-// findSizeLimit returns the lowest size of the truncations between the versions baseID and newestID that are later
-// than sequence, or math.MaxInt64.
-func (history saveHistory) findSizeLimit(sequence, baseID, newestID uint64) int64 {
+// findSizeLimit returns the lowest size that a truncation between the versions baseID and newestID leaves together
+// with the later edits of own, or math.MaxInt64.
+func (history saveHistory) findSizeLimit(own *footprint, baseID, newestID uint64) int64 {
 	limit := int64(math.MaxInt64)
 	for _, save := range slices.Backward(history) {
 		if save.id != newestID || newestID <= baseID {
 			continue
 		}
 		for _, truncation := range save.footprint.truncations {
-			if truncation.sequence > sequence {
-				limit = min(limit, truncation.offset)
-			}
+			limit = min(limit, own.getSizeAfter(truncation))
 		}
 		newestID = save.parentID
 	}
@@ -190,7 +188,7 @@ func (w *workingCopy) mergeDisjointSaves(ctx context.Context) error {
 	foreign, decision := history.findForeignRanges(w.footprint, baseID, f.getNewestIDLocked())
 	sizeLimit := int64(math.MaxInt64)
 	if f.table.cache != nil { // In the Go API, a truncation takes effect at its save.
-		sizeLimit = history.findSizeLimit(w.resizeSequence, baseID, f.getNewestIDLocked())
+		sizeLimit = history.findSizeLimit(w.footprint, baseID, f.getNewestIDLocked())
 	}
 	if decision == refuseSave || f.mayHaveUnknownSaveLocked(baseID) {
 		defer f.mu.Unlock()

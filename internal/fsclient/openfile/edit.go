@@ -42,6 +42,7 @@ func (h *Handle) WriteAt(ctx context.Context, actor Actor, data []byte, offset i
 		return h.edit(ctx, change{actor: actor, offset: offset, holeEnd: offset, blocksPages: !h.usesDirectIO},
 			func(w *workingCopy) error {
 				w.recordWrite(offset, int64(len(data)))
+				w.recordMinSize(offset + int64(len(data)))
 				return w.writer.WriteAt(ctx, data, offset)
 			})
 	}
@@ -70,6 +71,9 @@ func (h *Handle) Append(ctx context.Context, actor Actor, data []byte) error {
 
 func (h *Handle) appendBytes(ctx context.Context, actor Actor, data []byte, expectsMoreParts bool) error {
 	h.file.saveResizesBeforeAppend(ctx, h)
+	if err := h.followAppendsOfSiblings(ctx); err != nil {
+		return err
+	}
 	// It may wait for another append, so it precedes File.appendMu.
 	if err := h.orderLockedEdit(ctx, actor.Thread); err != nil {
 		return err
@@ -103,7 +107,8 @@ func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) 
 		allocation.offset = request.Offset
 		// A save would move the appends of h behind the missed ones, and so out of the range. A merge keeps both.
 		canMergeLocked := func() bool {
-			return h.copy != nil && h.copy.hasMissedOnlyAppendsLocked() && h.copy.canFixAppendOffsetsLocked()
+			w := h.copy
+			return w != nil && w.status.Dirty && w.hasMissedOnlyAppendsLocked() && w.canFixAppendOffsetsLocked()
 		}
 		if h.flags&syscall.O_APPEND != 0 && h.usesDirectIO { // Another appender's punch would change that result.
 			if err := h.file.appendMu.lock(ctx); err != nil {
@@ -112,7 +117,9 @@ func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) 
 			defer h.file.appendMu.unlock()
 		}
 		if !evaluate(h.file, canMergeLocked) {
-			h.saveAppendsBeforeUpdate(ctx)
+			if err := h.saveAppendsBeforeUpdate(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	if !request.KeepsSize {
@@ -128,6 +135,7 @@ func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) 
 		size := previousSize
 		if !request.KeepsSize {
 			size = max(size, request.Offset+request.Length)
+			w.recordMinSize(request.Offset + request.Length)
 		}
 		// Before format 3, only a save removes set-id bits, so the copy must become dirty even if no byte changes.
 		if size > previousSize || removesSetID(actor.Caller, h.file.GetState().Attributes) {
@@ -161,7 +169,9 @@ func (h *Handle) CopyRange(
 	defer release()
 	err = h.edit(ctx, change{actor: actor, offset: offset, holeEnd: offset}, func(w *workingCopy) (err error) {
 		count, err = w.writer.CopyRange(ctx, bytes, sourceOffset, offset, length)
-		w.recordWrite(offset, count)
+		if w.recordWrite(offset, count); count > 0 {
+			w.recordMinSize(offset + count)
+		}
 		return err
 	})
 	return count, err
@@ -178,8 +188,11 @@ func (h *Handle) edit(ctx context.Context, c change, apply func(*workingCopy) er
 			return err
 		}
 	}
-	createsHole := h.saveBeforeEdit(ctx, c)
-	err := h.useCopy(ctx, c.isWriteback, func(w *workingCopy) error {
+	createsHole, err := h.saveBeforeEdit(ctx, c)
+	if err != nil {
+		return err
+	}
+	err = h.useCopy(ctx, c.isWriteback, func(w *workingCopy) error {
 		if c.isAppend {
 			if err := w.checkRunningAppend(c.actor.Thread); err != nil {
 				return err
@@ -265,6 +278,7 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 	w.dropOverwrittenStoresLocked(previous.Size)
 	w.recordEditedRangesLocked(view)
 	if w.status.Size > previous.Size {
+		w.recordMinSize(w.status.Size)
 		w.markSharedGrowthLocked(view)
 	} else if w.status.Size < previous.Size {
 		w.markSharedTruncationLocked(view)
@@ -278,6 +292,10 @@ func (w *workingCopy) recordWrite(offset, length int64) {
 	w.uncompared.recordWrite(offset, offset+length)
 	w.recordRangeOwner(offset, offset+length)
 	w.footprint.addWrite(offset, offset+length, w.file.editSequence.Load())
+}
+
+func (w *workingCopy) recordMinSize(size int64) {
+	w.footprint.addMinSize(size, w.file.editSequence.Load())
 }
 
 func (w *workingCopy) truncate(ctx context.Context, size int64) error {
@@ -298,5 +316,6 @@ func (w *workingCopy) truncate(ctx context.Context, size int64) error {
 	w.file.mu.Lock()
 	defer w.file.mu.Unlock()
 	w.resizeSequence = w.file.editSequence.Load()
+	w.recordMinSize(size)
 	return err
 }

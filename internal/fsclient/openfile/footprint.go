@@ -24,6 +24,8 @@ type footprint struct {
 	// truncation to a smaller size includes. Both lists are ordered by offset and by sequence.
 	writeEnds, truncations []sequencedOffset
 	hasUnsavedTruncation   bool
+	// minSizes has the sizes that edits have required, by descending offset and ascending sequence. Snapshots omit it.
+	minSizes []sequencedOffset
 	// hasAppend is set for saves of O_APPEND writes. hasNoResize is set if all other saves kept the size,
 	// and changed no byte from updateEnd on.
 	hasAppend, hasNoResize bool
@@ -94,6 +96,26 @@ func (p *footprint) addTruncation(size int64, sequence uint64) {
 	p.hasUnsavedTruncation = true
 }
 
+func (p *footprint) addMinSize(size int64, sequence uint64) {
+	count := sort.Search(len(p.minSizes), func(index int) bool { return p.minSizes[index].offset <= size })
+	p.minSizes = p.minSizes[:count]
+	if count == maxFootprintEntries || count > 0 && p.minSizes[count-1].sequence == sequence {
+		p.minSizes[count-1].sequence = sequence
+		return
+	}
+	p.minSizes = append(p.minSizes, sequencedOffset{size, sequence})
+}
+
+// getSizeAfter returns the size that results from another writer's truncation and the later edits of p.
+func (p *footprint) getSizeAfter(truncation sequencedOffset) int64 {
+	sizes := p.minSizes
+	index := sort.Search(len(sizes), func(index int) bool { return sizes[index].sequence >= truncation.sequence })
+	if index == len(sizes) {
+		return truncation.offset
+	}
+	return max(truncation.offset, sizes[index].offset)
+}
+
 // recordExtension precedes the merge and the save of the changes of status.
 func (p *footprint) recordExtension(status filedata.Status) {
 	if p.extendedID, p.extendedSize = status.Base.ID, 0; status.HasOnlyExtension {
@@ -156,7 +178,7 @@ func sortBySequence(lists ...[]sequencedOffset) []sequencedOffset {
 
 func (p *footprint) cloneWithoutRanges() *footprint {
 	cloned := *p
-	cloned.written, cloned.unsorted = nil, nil
+	cloned.written, cloned.unsorted, cloned.minSizes = nil, nil, nil
 	cloned.writeEnds, cloned.truncations = slices.Clone(p.writeEnds), slices.Clone(p.truncations)
 	return &cloned
 }

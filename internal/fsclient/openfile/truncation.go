@@ -72,7 +72,9 @@ func (f *File) commitTruncation(
 func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 	f := h.file
 	if size > h.GetSize() {
-		h.saveAppendsBeforeUpdate(ctx)
+		if err := h.saveAppendsBeforeUpdate(ctx); err != nil {
+			return err
+		}
 	}
 	f.saveOtherAppends(ctx, h)
 	return h.edit(ctx, change{actor: actor, offset: size, blocksPages: true}, func(w *workingCopy) error {
