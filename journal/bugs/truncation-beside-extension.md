@@ -4,5 +4,7 @@
 - **Symptom.** One open has an unsaved `fallocate`. Another on its mount truncates the file to its saved size. The NUL bytes remain.
   Any later `ftruncate` that does not shorten the saved version can likewise lose to an earlier, unsaved one.
 - **Cause.** That truncation changes no byte of its own working copy, so the merge keeps the other writer's size.
-- **Fix.** None was attempted. A merge knows the order of truncations, but not that of the other writer's extensions.
+- **Fix.** None. A merge knows the order of truncations, but not that of the other writer's extensions.
+- **Failed attempts.** Saving the earlier change of size first, in four variants. Each made random sequences wrong that had been right, and
+  some lost data, because the first open is then based on an outdated version.
 - **Test.** `TestSizeChangesBesideOtherOpens/TruncationRemovesUnsavedExtension`, an expected failure.
