@@ -111,10 +111,10 @@ func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) 
 			return w != nil && w.status.Dirty && w.hasMissedOnlyAppendsLocked() && w.canFixAppendOffsetsLocked()
 		}
 		if h.flags&syscall.O_APPEND != 0 && h.usesDirectIO { // Another appender's punch would change that result.
-			if err := h.file.appendMu.lock(ctx); err != nil {
+			if err := h.file.punchMu.lock(ctx); err != nil {
 				return err
 			}
-			defer h.file.appendMu.unlock()
+			defer h.file.punchMu.unlock()
 		}
 		if !evaluate(h.file, canMergeLocked) {
 			if err := h.saveAppendsBeforeUpdate(ctx); err != nil {

@@ -26,6 +26,8 @@ type File struct {
 	saveMu ioMutex
 	// appendMu orders the appends to a file that has readers.
 	appendMu ioMutex
+	// punchMu orders the hole punches of appenders. It precedes appendMu, because its holder may wait for an append.
+	punchMu ioMutex
 	// pageHolderMu is held by a request that invalidates pages while the kernel blocks others for it.
 	pageHolderMu sync.Mutex
 	// entry is nil, or the name under which the file was last found.
