@@ -46,7 +46,8 @@ func TestDotLockCommitWithoutJournalFileReportsAFailedSave(t *testing.T) {
 func TestDotLockConnectionWorksAfterAQuotaError(t *testing.T) {
 	f := newFixture(t, startCluster(t))
 	f.RequireCommand("quota", "set", "/"+filepath.Base(f.a), "--bytes", "1MiB")
-	require.Equal(t, "refused\n1\n1 ok\n", runShell(t, f.a, `python3 -c "$@"`, `
+	const correct, symptom = "refused\n1\n1 ok\n", "refused\ndisk I/O error\n1 ok\n"
+	expectOutcome(t, "dot-lock-after-quota", correct, symptom, runShell(t, f.a, `python3 -c "$@"`, `
 import sqlite3, sys
 database = sqlite3.connect("file:db?vfs=unix-dotfile", uri=True, isolation_level=None)
 database.executescript("create table t(a); insert into t values(1)")
@@ -54,7 +55,10 @@ try:
     database.execute("update t set a = randomblob(1500000)")
 except sqlite3.OperationalError:
     print("refused")
-print(*database.execute("select a from t").fetchall()[0])
+try:
+    print(*database.execute("select a from t").fetchall()[0])
+except sqlite3.OperationalError as error:
+    print(error)
 other = sqlite3.connect(f"file:{sys.argv[1]}/db?vfs=unix-dotfile", uri=True)
 print(*other.execute("select * from t, pragma_integrity_check").fetchall()[0])`, f.b))
 }

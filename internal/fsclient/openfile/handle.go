@@ -65,8 +65,6 @@ type Handle struct {
 	openTick atomic.Int64
 	// These are set by the first Flush, by the start of Close, and by the first lock call.
 	isFlushed, isClosing, hasRequestedLock atomic.Bool
-	// usesDotLock is set once the handle's process has created the dot lock of its SQLite database.
-	usesDotLock atomic.Bool
 	// orphans maps the id of a process whose parent has exited with a descriptor of the handle to its orphanRecord.
 	orphans sync.Map
 	// runningFlushes counts the Flush calls whose work is running. That work outlives a killed caller.

@@ -78,7 +78,6 @@ func (t *Table) CompleteDotLock(ctx context.Context, thread procfs.ThreadID, dir
 		}
 	}
 	return t.runOnDotLockUsers(ctx, thread, directory, name, func(h *Handle) error {
-		h.usesDotLock.Store(h.flags&syscall.O_NOFOLLOW != 0)
 		return h.refreshUnderLock(ctx, 0, false) // The directory outlives any session.
 	})
 }

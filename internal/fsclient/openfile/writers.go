@@ -76,7 +76,7 @@ func (w *workingCopy) hasIndependentChangesLocked(h *Handle) bool {
 		}
 	}
 	isRewrite := h.flags&syscall.O_TRUNC != 0 && w.footprint.hasUnsavedTruncation && !w.hasChangesOfSeveralOpensLocked()
-	return h.usesDotLock.Load() || h.isDatabaseOpenLocked() || h.sharesCopy && !f.table.isGateway && !isRewrite
+	return h.isDatabaseOpenLocked() || h.sharesCopy && !f.table.isGateway && !isRewrite
 }
 
 // listEditorsLocked returns the processes on whose behalf the unsaved changes were made.
