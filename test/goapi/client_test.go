@@ -37,6 +37,11 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
+	return newSerialFixture(t)
+}
+
+// newSerialFixture is for tests with a timeout on a quota change, which would queue behind those of parallel tests.
+func newSerialFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, root: "/" + strings.ReplaceAll(t.Name(), "/", "-") + time.Now().Format("-150405.000000")}
 	f.Client = f.connectClient()
 	require.NoError(t, f.Mkdir(t.Context(), f.root, 0o777))

@@ -41,7 +41,7 @@ func (f *fixture) startSequentialSetQuota(name string, inodeCount int64) *errgro
 
 func TestSetQuotaFollowsRenamesAheadOfItsWalk(t *testing.T) {
 	const linkCount = 400
-	f, ctx := newFixture(t), t.Context()
+	f, ctx := newSerialFixture(t), t.Context()
 	f.writeText("project/a/kept", "1")
 	f.writeText("project/a/leaving", "22")
 	f.createSymlinks("project/m", linkCount)
@@ -60,7 +60,7 @@ func TestSetQuotaFollowsRenamesAheadOfItsWalk(t *testing.T) {
 }
 
 func TestSetQuotaFindsFileThatMovesByLinkAndUnlink(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
+	f, ctx := newSerialFixture(t), t.Context()
 	f.createSymlinks("project/a", 0)
 	f.createSymlinks("project/m", 400)
 	f.writeText("project/z/file", "1")
@@ -72,7 +72,7 @@ func TestSetQuotaFindsFileThatMovesByLinkAndUnlink(t *testing.T) {
 
 func TestOverlappingSetQuotaKeepsNestedProjectWhole(t *testing.T) {
 	const linkCount = 400
-	f := newFixture(t)
+	f := newSerialFixture(t)
 	f.createSymlinks("lab/wheat", linkCount)
 	outer := f.startSequentialSetQuota("lab", 3)
 	require.NoError(t, errors.Join(f.SetQuota(t.Context(), f.getPath("lab/wheat"), largeLimit), outer.Wait()))

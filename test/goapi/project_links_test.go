@@ -16,7 +16,7 @@ import (
 )
 
 func TestRepeatedSetQuotaTakesSharedFiles(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
+	f, ctx := newSerialFixture(t), t.Context()
 	project := f.getPath("project")
 	f.createSymlinks("project/m", 400)
 	f.writeText("project/z/file", "1")
@@ -44,7 +44,7 @@ func TestRepeatedSetQuotaTakesSharedFiles(t *testing.T) {
 
 func TestSetQuotaCountsLinksThatAreBeingRenamed(t *testing.T) {
 	const directoryCount, jobCount = 100, 16
-	f, ctx := newFixture(t), t.Context()
+	f, ctx := newSerialFixture(t), t.Context()
 	getPath := func(directory, job, link int) string {
 		return f.getPath(fmt.Sprintf("outer/inner/%d/%d.%d", directory, job, link))
 	}
