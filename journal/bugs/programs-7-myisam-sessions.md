@@ -11,3 +11,6 @@
 **Cost:** Unrelated read-write opens of such a file no longer save whole versions.
 
 **Test:** `TestDatabaseNames/MyISAMSessionsSeeEachOthersWrites`.
+
+**Quota refusals:** A refused rewrite with `O_TRUNC` keeps the previous version. A plain `O_RDWR` open saves its accepted bytes, as on a
+local disk, because they may be a server's acknowledged rows. `TestDatabaseNames/RefusedMyISAMWriteKeepsUpdatesButNoRewrite` covers both.

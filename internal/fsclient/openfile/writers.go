@@ -2,7 +2,6 @@ package openfile
 
 import (
 	"slices"
-	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
@@ -75,8 +74,7 @@ func (w *workingCopy) hasIndependentChangesLocked(h *Handle) bool {
 			return true
 		}
 	}
-	isRewrite := h.flags&syscall.O_TRUNC != 0 && w.footprint.hasUnsavedTruncation && !w.hasChangesOfSeveralOpensLocked()
-	return h.isDatabaseOpenLocked() || h.sharesCopy && !f.table.isGateway && !isRewrite
+	return h.isDatabaseOpenLocked() || h.sharesCopy && !f.table.isGateway
 }
 
 // listEditorsLocked returns the processes on whose behalf the unsaved changes were made.
