@@ -17,7 +17,8 @@ func TestMappedWorkers(t *testing.T) {
 		testIndependentWriterWithTheSameHeaderStaysWhole, testRedundantSaveIsNotRepeated,
 		testSavedHeaderKeepsLaterOpensCoherent, testReopenContinuesItsWriter, testChildCloseSavesItsStores,
 		testUnmappedOpenOfAMappingProcessWins, testStoresWithoutEvidence, testWriteAfterAPreviewedSize,
-		testFaultsBesideOpensAndTruncations, testReopenKeepsEarlierWrites, testIdleCloseBesidePendingTimes)
+		testFaultsBesideOpensAndTruncations, testReopenKeepsEarlierWrites, testIdleCloseBesidePendingTimes,
+		testCachedWriteSurvivesAPageRead)
 }
 
 // mappedWorkerPrelude defines operations on a file of three pages. read_saved gives each page's first byte on mount b.
@@ -231,4 +232,29 @@ while time.monotonic() < deadline:
             os._exit(0)
     statuses.update(os.wait()[1] for _ in range(worker_count))
 send_line(str(sorted(statuses)))`))
+}
+
+// Each mmap of the first open, which has direct I/O, invalidates the pages. The saves delay the writes.
+func testCachedWriteSurvivesAPageRead(t *testing.T, f fixture) {
+	lostCount := runMappedWorkers(t, f, "file", `
+import time
+first = open_file()
+mapping = mmap.mmap(first, 0)
+mapping[0]
+deadline = time.monotonic() + 2
+for role in "reader", "saver":
+    if os.fork() == 0:
+        while time.monotonic() < deadline:
+            if role == "reader": mmap.mmap(first, 0)[0]
+            else: store_pages(mapping, "  S")
+        os._exit(0)
+writer, value, lost_count = open_file(), 0, 0
+while time.monotonic() < deadline:
+    value = (value + 1) % 256
+    os.pwrite(writer, bytes([value]), 0)
+    lost_count += mapping[0] != value
+assert os.wait()[1] == os.wait()[1] == 0
+send_line(str(lost_count))`)
+	require.Regexp(t, `^\d+$`, lostCount)
+	knownbug.ExpectIntermittentFailure(t, "threads-5", lostCount != "0", "a page missed "+lostCount+" writes")
 }

@@ -35,14 +35,18 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 			fs.prefetchSiblings(ctx, n, h.GetSize())
 		}
 		isReadCall := func() bool { return systemcall.Wait(int(input.Pid)).ReadsInode(uint64(n.inode.number)) }
-		if err = h.PreparePageRead(threadID(input.Pid), isReadCall); err != nil {
+		if err = h.PreparePageRead(isReadCall); err != nil {
 			return nil, fs.toStatus(err)
 		}
+		applyWrites := h.CaptureCachedWrites(buffer[:input.Size], offset)
 		if reply.borrowed, err = h.ReadPages(ctx, buffer[:input.Size], offset); err == nil {
+			h.InspectPrivateFault(threadID(input.Pid), isReadCall)
 			err = cmp.Or(h.CheckPagesForReadCall(ctx, reply.borrowed.Data, offset, int(input.Size), isReadCall),
 				h.ReservePages(ctx, offset, int64(reply.Size()), isReadCall))
 			if err != nil {
 				reply.Done()
+			} else {
+				reply.borrowed.Data = applyWrites(reply.borrowed.Data)
 			}
 		}
 		if h.IsWritable() {
@@ -98,7 +102,9 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		actor := fs.getActor(&input.InHeader, input.LockOwner)
 		expectsMoreParts, err = h.AppendPart(ctx, actor, data, offset, fs.readCallLength(h, input))
 	default:
+		finishWrite := h.BeginCachedWrite(data, offset)
 		err = h.WriteAt(ctx, fs.getActor(&input.InHeader, input.LockOwner), data, offset)
+		finishWrite(err)
 	}
 	// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
 	// If this request has failed, the call still returns the length of its earlier requests.

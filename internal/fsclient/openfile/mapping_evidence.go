@@ -40,8 +40,8 @@ func (h *Handle) recordPossibleMapping() {
 	h.mappingEvidence = possibleMapping
 }
 
-// PreparePageRead must precede each ReadPages that thread has caused. isReadCall inspects that thread.
-func (h *Handle) PreparePageRead(thread procfs.ThreadID, isReadCall func() bool) error {
+// PreparePageRead must precede each ReadPages that a program has caused. isReadCall inspects that program.
+func (h *Handle) PreparePageRead(isReadCall func() bool) error {
 	if h.isReader || !h.usesDirectIO {
 		return nil
 	}
@@ -49,7 +49,6 @@ func (h *Handle) PreparePageRead(thread procfs.ThreadID, isReadCall func() bool)
 		return syscall.EINVAL
 	}
 	h.recordPossibleMapping()
-	h.inspectPrivateFault(thread, isReadCall)
 	return nil
 }
 
@@ -90,8 +89,12 @@ func (h *Handle) inspectMappings(thread procfs.ThreadID) (isMapped, allowsStores
 	return mappingCount > 0, mappingCount > 0 && allowsStores
 }
 
-// inspectPrivateFault sets writableMapping if h has a private copy, and thread reads pages for such a mapping.
-func (h *Handle) inspectPrivateFault(thread procfs.ThreadID, isReadCall func() bool) {
+// InspectPrivateFault sets writableMapping if h has a private copy, and thread reads pages for such a mapping.
+// It must follow ReadPages, during which another handle's copy can become the mapped one.
+func (h *Handle) InspectPrivateFault(thread procfs.ThreadID, isReadCall func() bool) {
+	if h.isReader || !h.usesDirectIO {
+		return
+	}
 	f := h.file
 	needsInspection := evaluate(f, func() bool {
 		h.joinMappingLocked()

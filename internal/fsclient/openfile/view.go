@@ -71,6 +71,7 @@ type View struct {
 	handOffSource *workingCopy
 	mapping       mapping
 	cache         cacheState
+	cachedWrites  cachedWrites
 	// isGrownOnlyByOpens is set if only opens, which wait for the kernel's size themselves, have set cache.grownCopy.
 	isGrownOnlyByOpens bool
 	// synchronizationCount is the number of unserved calls of startSynchronization.
