@@ -3,7 +3,6 @@ package fuse
 import (
 	"cmp"
 	"context"
-	"os"
 	"sync/atomic"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/cachehelper"
@@ -22,13 +21,6 @@ func (c kernelCache) InvalidateAttributes(viewID uint64) {
 
 func (c kernelCache) InvalidatePages(viewID uint64, offset, length int64) {
 	c.fs.kernel.InodeNotify(viewID, offset, length)
-}
-
-func (c kernelCache) StorePages(viewID uint64, offset int64, data []byte) {
-	c.fs.kernel.InodeNotifyStoreCache(viewID, offset, data)
-	if pageOffset, isPartial := findPartlyStoredPage(offset, int64(len(data))); isPartial {
-		c.InvalidatePages(viewID, pageOffset, 1)
-	}
 }
 
 // EvictPage reports no error, because its caller then tries WritePage.
@@ -60,14 +52,6 @@ func (c kernelCache) FindStatHandle(ctx context.Context, viewID uint64, thread t
 	// After an error the id is 0, which no handle has.
 	_, _ = c.fs.runHelperCall(ctx, nodeID(viewID), helperCall{Request: request, onRequest: handleID.Store})
 	return c.fs.fileHandles.get(handleID.Load())
-}
-
-// findPartlyStoredPage returns the last page of a store, and whether the store covers its start but not its
-// end. At the end of the file such a page becomes up to date. Kernels without the fix of Linux 6.11
-// leave its remainder uninitialized, and a mapping would show that instead of zeros.
-func findPartlyStoredPage(offset, length int64) (pageOffset int64, isPartial bool) {
-	tailBytes := (offset + length) % int64(os.Getpagesize())
-	return offset + length - tailBytes, tailBytes > 0 && tailBytes <= length
 }
 
 func (c kernelCache) CanMapDirectIO() bool {

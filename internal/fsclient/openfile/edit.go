@@ -38,18 +38,15 @@ func (h *Handle) WriteAt(ctx context.Context, actor Actor, data []byte, offset i
 			return err
 		}
 	}
-	write := func() error {
-		return h.edit(ctx, change{actor: actor, offset: offset, holeEnd: offset, blocksPages: !h.usesDirectIO},
-			func(w *workingCopy) error {
-				w.recordWrite(offset, int64(len(data)))
-				w.recordMinSize(offset + int64(len(data)))
-				return w.writer.WriteAt(ctx, data, offset)
-			})
-	}
-	if err := write(); err != nil || !h.storeInMappedPages(data, offset) {
-		return err
-	}
-	return write() // A writeback from before the store may have undone the first write.
+	var mapped *mappedWrite
+	defer func() { h.view.finishMappedWrite(mapped) }()
+	return h.edit(ctx, change{actor: actor, offset: offset, holeEnd: offset, blocksPages: !h.usesDirectIO},
+		func(w *workingCopy) (err error) {
+			w.recordWrite(offset, int64(len(data)))
+			w.recordMinSize(offset + int64(len(data)))
+			mapped, err = h.applyWrite(ctx, w, data, offset)
+			return err
+		})
 }
 
 // WriteBack writes the dirty pages of a mapping, which may belong to any handle of the view.
@@ -60,7 +57,7 @@ func (h *Handle) WriteBack(ctx context.Context, data []byte, offset int64) error
 	h.writebackCount.Add(1)
 	h.recordPossibleMapping()
 	return h.edit(ctx, change{offset: offset, isWriteback: true}, func(w *workingCopy) error {
-		return w.writePages(ctx, h.view, data, offset)
+		return w.writePages(ctx, h.view, h.view.patchStalePages(data, offset), offset)
 	})
 }
 

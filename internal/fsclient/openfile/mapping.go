@@ -279,19 +279,6 @@ func (h *Handle) chooseCachingLocked(isMappedFromStart bool) {
 	h.usesDirectIO = h.copy != v.mapping.copy || h.flags&syscall.O_APPEND != 0 && len(v.handles) > 0
 }
 
-// storeInMappedPages copies the bytes of a direct write into the page cache if the view is mapped, and
-// reports whether it is. A page fault during the write may have cached the old bytes, whose writeback would
-// undo the write.
-func (h *Handle) storeInMappedPages(data []byte, offset int64) bool {
-	isMapped := func() bool { return h.copy != nil && h.copy == h.view.mapping.copy }
-	if !h.usesDirectIO || len(data) == 0 || !evaluate(h.file, isMapped) {
-		return false
-	}
-	h.file.table.cache.StorePages(h.view.ID, offset, data)
-	h.file.table.cache.InvalidatePages(h.view.ID, offset, int64(len(data))) // It waits for writeback in flight.
-	return true
-}
-
 // writeBackMappings makes the kernel send the dirty pages that show w, and reports whether w is mapped.
 func (w *workingCopy) writeBackMappings() bool {
 	views := evaluate(w.file, func() []*View {

@@ -18,8 +18,6 @@ type PageCache interface {
 	InvalidateAttributes(viewID uint64)
 	// InvalidatePages writes back and drops pages. A length of 0 means all from offset.
 	InvalidatePages(viewID uint64, offset, length int64)
-	// StorePages puts data into the pages, and raises the size to its end.
-	StorePages(viewID uint64, offset int64, data []byte)
 	// EvictPage drops the page at offset if nothing refers to it. It calls onEviction if the page is then absent.
 	EvictPage(ctx context.Context, viewID uint64, offset int64, onEviction func())
 	// WritePage copies data, which lies within one page, to offset, and only then raises the size to its end.
@@ -68,6 +66,8 @@ type cacheState struct {
 	staleCopyOffset *int64
 	// outdated describes those differences for writeback.go. A change replaces the slice.
 	outdated []*outdatedBytes
+	// mappedWrites are the running direct writes that the pages may lack.
+	mappedWrites []*mappedWrite
 	// hasMisplacedPages is set during an append that the kernel caches at an outdated size.
 	hasMisplacedPages bool
 	// grownCopy is a working copy of the view whose size may exceed the kernel's, or nil.

@@ -119,7 +119,9 @@ func (h *Handle) readCopyPages(ctx context.Context, buffer []byte, offset int64)
 			return filedata.BorrowedBytes{}, err
 		}
 	}
-	return h.borrowAt(ctx, buffer, offset, true)
+	borrowed, err := h.borrowAt(ctx, buffer, offset, true)
+	h.view.recordCachedPages(borrowed.Data, offset)
+	return borrowed, err
 }
 
 // needsSizeBeforeReadLocked reports whether the kernel's size may be below that of the mapped copy. With a larger

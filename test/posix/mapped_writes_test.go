@@ -1,0 +1,117 @@
+package posix
+
+import (
+	"bytes"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+)
+
+func TestWritesToAMappedFile(t *testing.T) {
+	t.Parallel()
+	runCases(t, startCluster(t),
+		testFollowerOfAMappedWriterReachesTheEnd,
+		testWriteDoesNotUndoALaterStore,
+		testStoresToItsPageDoNotUndoAWrite,
+		testSendfileDuringOwnExtension,
+	)
+}
+
+func testFollowerOfAMappedWriterReachesTheEnd(t *testing.T, f fixture) {
+	a, _ := f.getPaths("log")
+	writer, expected := openFile(t, a, os.O_RDWR|os.O_CREATE), "header\n"
+	writeString(t, writer, expected)
+	require.NoError(t, writer.Sync())
+	require.Equal(t, expected, copyCalls["sendfile"](t, writer, 0))
+	reader := openFile(t, a, os.O_RDONLY)
+	for range 10 {
+		writeString(t, writer, "record\n")
+		expected += "record\n"
+		require.Equal(t, expected, readWholeFile(t, reader))
+	}
+}
+
+// sharedPagePrologue maps a file of one page, and anonymous memory for a stop flag and a counter.
+const sharedPagePrologue = `
+import mmap, os, sys, time
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+os.write(descriptor, bytes(4096)); os.fsync(descriptor)
+mapping, state = mmap.mmap(descriptor, 4096), memoryview(mmap.mmap(-1, 16)).cast("Q")
+STOP, COUNT = 0, 1
+`
+
+func testWriteDoesNotUndoALaterStore(t *testing.T, f fixture) {
+	requirePrograms(t, "python3")
+	const program = sharedPagePrologue + `
+if os.fork() == 0:
+    while not state[STOP]:
+        if mapping[0]:
+            mapping[0] = 0; state[COUNT] += 1
+    os._exit(0)
+try:
+    for _ in range(300):
+        os.pwrite(descriptor, b"\1", 0)
+        while mapping[0]: time.sleep(.001)
+finally: state[STOP] = 1
+assert os.wait()[1] == 0
+assert state[COUNT] == 300, f"the child saw {state[COUNT]} of 300 writes"`
+	a, _ := f.getPaths("file")
+	runShell(t, f.Directory, `python3 -c "$@"`, program, a)
+}
+
+func testStoresToItsPageDoNotUndoAWrite(t *testing.T, f fixture) {
+	requirePrograms(t, "python3")
+	const program = sharedPagePrologue + `
+counters = memoryview(mapping).cast("Q")
+if os.fork() == 0:
+    while not state[STOP]:
+        counters[1] += 1; state[COUNT] += 1
+    os._exit(0)
+try:
+    for index in range(1, 1000):
+        expected = index.to_bytes(8, sys.byteorder)
+        os.pwrite(descriptor, expected, 0)
+        assert counters[0] == index and os.pread(descriptor, 8, 0) == expected, f"write {index} was undone"
+finally: state[STOP] = 1
+assert os.wait()[1] == 0
+assert counters[1] == state[COUNT], f"{counters[1]} of {state[COUNT]} increments remain"`
+	a, _ := f.getPaths("file")
+	runShell(t, f.Directory, `python3 -c "$@"`, program, a)
+}
+
+func testSendfileDuringOwnExtension(t *testing.T, f fixture) {
+	const writeCount, maxPaddedReadCount = 5000, 5
+	a, _ := f.getPaths("log")
+	file, record := openFile(t, a, os.O_RDWR|os.O_CREATE), strings.Repeat("x", 300)
+	pipeReader, pipeWriter, err := os.Pipe()
+	require.NoError(t, err)
+	defer pipeReader.Close()
+	defer pipeWriter.Close()
+	var size, paddedReadCount atomic.Int64
+	buffer := make([]byte, kibibyte)
+	stop := repeatInBackground(t, func() error {
+		count, err := unix.Sendfile(int(pipeWriter.Fd()), int(file.Fd()), new(max(size.Load()-1, 0)), len(buffer))
+		if count <= 0 {
+			return err
+		}
+		count, err = pipeReader.Read(buffer)
+		if bytes.IndexByte(buffer[:count], 0) >= 0 {
+			paddedReadCount.Add(1)
+		}
+		return err
+	})
+	for range writeCount {
+		writeString(t, file, record)
+		size.Add(int64(len(record)))
+	}
+	stop()
+	// The open bug needs a reader that is preempted during a whole write, between two steps of the kernel.
+	require.LessOrEqual(t, paddedReadCount.Load(), int64(maxPaddedReadCount))
+	knownbug.ExpectIntermittentFailure(t, "threads-2", paddedReadCount.Load() > 0, "sendfile returned a page's padding")
+}
