@@ -153,7 +153,9 @@ func (v *View) openHandle(ctx context.Context, request OpenRequest) (*Handle, er
 	attach := func() error {
 		return v.changeContent(ctx, func() error {
 			prepared.base = cmp.Or(prepared.base, v.file.findReportedBaseLocked(request))
-			err := v.attachLocked(ctx, h, prepared)
+			lockedOpen := prepared
+			lockedOpen.versions = &v.versions
+			err := v.attachLocked(ctx, h, lockedOpen)
 			isAttached = err == nil
 			return err
 		})
@@ -248,7 +250,7 @@ func (v *View) attachLocked(ctx context.Context, h *Handle, request preparedOpen
 	case h.IsWritable() || h.sharesCopy:
 		err = v.attachWriterLocked(ctx, h, request)
 	default:
-		err = v.attachReaderLocked(ctx, h, request.OpenRequest)
+		err = v.attachReaderLocked(ctx, h, request)
 	}
 	if err != nil {
 		return err
@@ -268,7 +270,7 @@ func (v *View) attachLocked(ctx context.Context, h *Handle, request preparedOpen
 	return nil
 }
 
-func (v *View) attachReaderLocked(ctx context.Context, h *Handle, request OpenRequest) (err error) {
+func (v *View) attachReaderLocked(ctx context.Context, h *Handle, request preparedOpen) (err error) {
 	// Another lookup, unlike advanceLocked, can also lower the kernel's size.
 	if !request.IsViewCurrent && request.CanRepeat() && !v.getCurrentContentLocked().equals(v.content) {
 		return syscall.ESTALE
@@ -287,7 +289,7 @@ func (v *View) attachReaderLocked(ctx context.Context, h *Handle, request OpenRe
 	switch {
 	case v.content.state.IsDirectory():
 	case v.content.preview == nil:
-		if h.reader, err = v.versions.openReader(ctx, v.file, toVersion(v.content.state)); err != nil {
+		if h.reader, err = request.versions.openReader(ctx, v.file, toVersion(v.content.state)); err != nil {
 			return err
 		}
 	case v.previewReader == nil:
@@ -306,7 +308,6 @@ func (v *View) attachReaderLocked(ctx context.Context, h *Handle, request OpenRe
 }
 
 func (v *View) attachWriterLocked(ctx context.Context, h *Handle, request preparedOpen) (err error) {
-	request.versions = &v.versions
 	if h.copy, err = v.file.acquireCopyForOpenLocked(ctx, request); err != nil {
 		return err
 	}

@@ -50,12 +50,13 @@ func (o *versionOpener) closeWriter() {
 	}
 }
 
+// openReader also accepts a nil receiver, and then waits for any hold.
 func (o *versionOpener) openReader(ctx context.Context, f *File, version filedata.Version) (*filedata.Reader, error) {
 	store := f.table.client.Files
-	if o.reader != nil && o.readerID == version.ID {
+	if o != nil && o.reader != nil && o.readerID == version.ID {
 		return o.reader.Duplicate(), nil
 	}
-	if !o.canRepeat || !store.NeedsHold(version) {
+	if o == nil || !o.canRepeat || !store.NeedsHold(version) {
 		return store.OpenReader(ctx, version)
 	}
 	o.pendingOpen = func() (err error) {
