@@ -43,6 +43,7 @@ func TestContract(t *testing.T) {
 		testLockedRangeDoesNotMergeIntoARewrite,
 		testLockMovesAReader,
 		testAppendersLoseNothing,
+		testTwoUnsavedAppendsFollowARemoteOne,
 		testSaveKeepsReportedTimes,
 		testLateSaveIsNewerThanItsReaders,
 		testWholeVersionsWithinOneProcess,
@@ -218,6 +219,17 @@ func testAppendersLoseNothing(f fixture) {
 	f.b.openFile(flags).writeText("3").closeFile()
 	second.closeFile()
 	require.Equal(f, "1234", f.b.loadFile())
+}
+
+func testTwoUnsavedAppendsFollowARemoteOne(f fixture) {
+	const flags = os.O_WRONLY | os.O_APPEND
+	idle := f.a.openFile(os.O_WRONLY | os.O_CREATE) // Beside this open, an append does not save those of its process.
+	first, second := f.a.openFile(flags).writeText("3"), f.a.openFile(flags).writeText("2")
+	f.b.openFile(flags).writeText("1").closeFile()
+	second.closeFile()
+	first.closeFile()
+	idle.closeFile()
+	require.Equal(f, "123", f.b.loadFile())
 }
 
 // Samba refuses a durable reconnect if the times differ from those before its close.

@@ -11,13 +11,22 @@ func TestUnsynchronizedDotLockTransactionAcrossARestart(t *testing.T) {
 	for name, statements := range map[string]string{
 		"existing": "create table t(a); begin immediate", "new": "begin immediate; create table t(a)",
 	} {
-		t.Run(name, func(t *testing.T) { checkDotLockCommitAfterRestart(t, statements) })
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, "1\n", commitAcrossRestart(t, newFixture(t, startCluster(t)), statements))
+		})
 	}
 }
 
-func checkDotLockCommitAfterRestart(t *testing.T, statements string) {
-	requireRoot(t)
+// Without CAP_SYS_PTRACE, the successor may not trace a job that has that capability.
+func TestUntraceableDotLockTransactionAcrossARestart(t *testing.T) {
 	f := newFixture(t, startCluster(t))
+	prefixMountCommands(t, f.Cluster, "setpriv", "--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace")
+	expectOutcome(t, "resumes-6", "1\n", "0\n", commitAcrossRestart(t, f, "create table t(a); begin immediate"))
+}
+
+// commitAcrossRestart inserts one row after statements, and returns the row count that the other mount reads.
+func commitAcrossRestart(t *testing.T, f fixture, statements string) string {
+	requireRoot(t)
 	program := startSteppedProgram(t, "/", `
 database = sqlite3.connect(f"file:{sys.argv[1]}/db?vfs=unix-dotfile", uri=True, isolation_level=None)
 database.executescript("pragma synchronous = off; `+statements+`; insert into t values(1)")
@@ -30,7 +39,7 @@ signal.pause()`, f.a)
 	startSuccessor(t, f, unix.SIGTERM)
 	program.resumeProgram()
 	program.requireLine("committed")
-	require.Equal(t, "1\n", runShell(t, f.b, `python3 -c "$1"`, `
+	return runShell(t, f.b, `python3 -c "$1"`, `
 import sqlite3
-print(*sqlite3.connect("file:db?vfs=unix-dotfile", uri=True).execute("select count(*) from t").fetchone())`))
+print(*sqlite3.connect("file:db?vfs=unix-dotfile", uri=True).execute("select count(*) from t").fetchone())`)
 }

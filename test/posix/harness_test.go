@@ -43,6 +43,18 @@ func startCluster(t *testing.T) *testcluster.Cluster {
 	return testcluster.Start(t, testcluster.Options{MountCount: 2, DetectsMountRaces: true})
 }
 
+// prefixMountCommands makes the program in prefix execute each mount of cluster that starts later.
+func prefixMountCommands(t *testing.T, cluster *testcluster.Cluster, prefix ...string) {
+	requirePrograms(t, prefix[0])
+	getPreviousPrefix := cluster.GetCommandPrefix
+	cluster.GetCommandPrefix = func(node localcluster.Node) []string {
+		if node.Role != localcluster.RoleMount {
+			return getPreviousPrefix(node)
+		}
+		return append(getPreviousPrefix(node), prefix...)
+	}
+}
+
 // runCases runs each case as a subtest that is named after its function.
 func runCases(t *testing.T, cluster *testcluster.Cluster, cases ...testCase) {
 	for _, run := range cases {

@@ -44,6 +44,7 @@ func TestKernelIdentity(t *testing.T) {
 		testRenamesOntoAContestedDirectorySucceed,
 		testOverlayCopiesUpAFileThatItHasRead,
 		testOverlayCopiesUpAFileAtItsFirstLookup,
+		testOverlayCopiesUpAFileThroughAnIndirectPath,
 		testRenamedFIFOKeepsItsPeers,
 		testListingOfHardLinksKeepsTheProgramPath,
 		testLinkAfterUnlinkOfTheOnlyKnownName,
@@ -121,6 +122,31 @@ func testOverlayCopiesUpAFileAtItsFirstLookup(t *testing.T, f fixture) {
 		mount -t overlay overlay -o "lowerdir=$1,upperdir=upper,workdir=work" merged
 		echo upper >> merged/file; cat merged/file 2>&1 || true`, f.a)
 	require.Equal(t, "lower\nupper\n", output)
+}
+
+func testOverlayCopiesUpAFileThroughAnIndirectPath(t *testing.T, f fixture) {
+	for name, setup := range map[string]string{
+		"symbolic link":             `mount_overlay "$1" merged; ln -s merged/data link; path=link`,
+		"relative lowerdir":         `(cd "$1/.."; mount_overlay "${1##*/}" "$root/merged"); path=merged/data`,
+		"bind-mounted lowerdir":     `mount --bind "$1" bound; mount_overlay "$root/bound" merged; path=merged/data`,
+		"lowerdir as mount point":   `mount_overlay "$1" "$1"; path=$1/data`,
+		"bind-mounted subdirectory": `mount_overlay "$1" merged; mount --bind merged/data bound; path=bound`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, f.Cluster)
+			require.NoError(t, os.Mkdir(f.b+"/data", 0o755))
+			saveFile(t, f.b+"/data/file", "lower\n")
+			output := runInMountNamespace(t, t.TempDir(), `
+				root=$PWD; mount -t tmpfs tmpfs .; cd "$root"; mkdir upper work merged bound
+				mount_overlay() {
+					mount -t overlay overlay -o "lowerdir=$1,upperdir=$root/upper,workdir=$root/work" "$2"
+				}
+				`+setup+`
+				echo upper >> "$path/file"; cat "$path/file" 2>&1 | sed 's/.*: //'`, f.a)
+			expectOutcome(t, "resumes-5", "lower\nupper\n", "Stale file handle\n", output)
+			require.Equal(t, "lower\n", loadFile(t, f.b+"/data/file"))
+		})
+	}
 }
 
 func testUncoveredPathOfAMountPointKeepsWholeVersions(t *testing.T, f fixture) {

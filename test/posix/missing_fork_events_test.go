@@ -17,14 +17,11 @@ import (
 // A mount in a time namespace with a boottime offset has no fork events, like one without privileges.
 func startClusterWithoutForkEvents(t *testing.T) fixture {
 	requireRoot(t)
-	requirePrograms(t, "unshare")
 	cluster := testcluster.Create(t, localcluster.Spec{
 		Meta: localcluster.Tier{Count: 3}, Storage: localcluster.Tier{Count: 3}, Mount: localcluster.Tier{Count: 2},
 		Configure: func(_ localcluster.Node, file *config.File) { file.Meta.SessionTimeout.Duration = 4 * time.Second },
 	})
-	cluster.MountExecutable = t.TempDir() + "/vulcan"
-	script := "#!/bin/sh\nexec unshare --time --boottime 1 '" + cluster.Executable + "' \"$@\"\n"
-	require.NoError(t, os.WriteFile(cluster.MountExecutable, []byte(script), 0o755))
+	prefixMountCommands(t, cluster, "unshare", "--time", "--boottime", "1")
 	cluster.StartStoppedNodes()
 	return newFixture(t, cluster)
 }
@@ -37,8 +34,7 @@ func TestFormerLockHolderChangesNothingWithoutForkEvents(t *testing.T) {
 func TestOrphansWithoutForkEvents(t *testing.T) {
 	f := startClusterWithoutForkEvents(t)
 	require.Equal(t, "header", runBackgroundTool(t, f, "[table]"))
-	line := runBackgroundTool(t, f, "[]")
-	knownbug.ExpectFailure(t, "realuse-5", line == "old", "a descendant read the saved version")
+	expectOutcome(t, "realuse-5", "header", "old", runBackgroundTool(t, f, "[]"))
 
 	isOrphanFenced, isUnrelatedFenced := checkFenceOfLostLock(t, f)
 	knownbug.ExpectFailure(t, "lost-lock-orphans", !isOrphanFenced,

@@ -24,10 +24,8 @@ func TestHolePunchDoesNotBlockALargeAppend(t *testing.T) {
 		size := statFile(t, puncher).Size
 		var appends errgroup.Group
 		appends.Go(func() error { _, err := appender.WriteString(record); return err })
-		for deadline := time.Now().Add(appendPartTimeout); time.Now().Before(deadline); {
-			if statFile(t, puncher).Size > size {
-				break
-			}
+		for deadline := time.Now().Add(waitTimeout); statFile(t, puncher).Size <= size; {
+			require.True(t, time.Now().Before(deadline), "the append has not changed the size")
 		}
 		start := time.Now()
 		require.NoError(t, unix.Fallocate(int(puncher.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 1, 1))

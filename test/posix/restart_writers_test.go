@@ -66,4 +66,6 @@ func TestWritersAcrossARestartOfTheirMount(t *testing.T) {
 	writeString(t, input, "AAAA")
 	tool := openFile(t, f.a+"/input", os.O_RDONLY)
 	expectOutcome(t, "record-4", "AAAA", "", readWholeFile(t, tool))
+	appendToFile(t, f.a+"/input", "BBBB")
+	expectOutcome(t, "record-4", "AAAABBBB", "AAAA", readWholeFile(t, input))
 }

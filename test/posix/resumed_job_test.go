@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -209,7 +208,7 @@ func testDelayedBytesLandBetweenFstatAndOpen(t *testing.T, f fixture) {
 	resumeStorage()
 	loadFile(t, a)
 	appendToFile(t, b, t.Name()[offset:])
-	knownbug.ExpectFailure(t, "record-1", loadFile(t, b) != t.Name(), "a resumed job repeats the delayed bytes")
+	expectOutcome(t, "record-1", t.Name(), t.Name()+t.Name(), loadFile(t, b))
 }
 
 func TestDelayedAppendEndsWithItsSession(t *testing.T) {

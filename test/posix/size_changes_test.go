@@ -184,21 +184,25 @@ for name in map(str, range(12)):
 }
 
 func testRefusedRewriteBesideIdleAppenderKeepsVersion(t *testing.T, f fixture) {
-	a, b := f.createProject(t)
-	saveFile(t, a+"/file", "old")
-	writer := openFile(t, a+"/file", os.O_WRONLY|os.O_TRUNC)
-	openFile(t, a+"/file", os.O_WRONLY|os.O_APPEND)
-	content := makeRandomContent(2 * projectLimitBytes)
-	writtenBytes, err := writer.WriteString(content)
-	require.ErrorIs(t, err, unix.EDQUOT)
-	if err := writer.Close(); err != nil {
+	for _, accessMode := range []int{os.O_WRONLY, os.O_RDWR} {
+		a, b := newFixture(t, f.Cluster).createProject(t)
+		saveFile(t, a+"/file", "old")
+		writer := openFile(t, a+"/file", os.O_WRONLY|os.O_TRUNC)
+		appender := openFile(t, a+"/file", accessMode|os.O_APPEND)
+		require.Zero(t, seekFile(t, appender, io.SeekEnd))
+		content := makeRandomContent(2 * projectLimitBytes)
+		writtenBytes, err := writer.WriteString(content)
 		require.ErrorIs(t, err, unix.EDQUOT)
+		expected, closeErr := content[:writtenBytes], writer.Close()
+		if closeErr != nil {
+			require.ErrorIs(t, closeErr, unix.EDQUOT)
+			expected = "old"
+		}
+		requireSameBytes(t, expected, loadFile(t, b+"/file"))
+		require.NoError(t, appender.Close())
+		requireSameBytes(t, expected, loadFile(t, b+"/file"))
+		knownbug.ExpectFailure(t, "appends-5", closeErr == nil, "a part of a refused rewrite replaces the file")
 	}
-	actual := loadFile(t, b+"/file")
-	if actual != "old" {
-		requireSameBytes(t, content[:writtenBytes], actual)
-	}
-	knownbug.ExpectFailure(t, "appends-5", actual != "old", "the accepted part of a refused rewrite replaces the file")
 }
 
 func testAppenderSeesUnsavedTruncation(t *testing.T, f fixture) {
@@ -230,17 +234,20 @@ func testAppenderSeesUnsavedTruncation(t *testing.T, f fixture) {
 }
 
 func testLaterTruncationDeterminesSize(t *testing.T, f fixture) {
-	for size, expected := range map[int64]string{6: "0123", 20: "0123"} {
-		a, b := f.getPaths(strconv.FormatInt(size, 10))
+	truncateTwice := func(earlierSize int64) string {
+		a, b := f.getPaths(strconv.FormatInt(earlierSize, 10))
 		saveFile(t, a, "0123456789")
 		earlier := openFile(t, a, os.O_WRONLY)
-		require.NoError(t, earlier.Truncate(size))
+		require.NoError(t, earlier.Truncate(earlierSize))
 		later := openFile(t, a, os.O_WRONLY)
 		require.NoError(t, later.Truncate(4))
 		require.NoError(t, later.Close())
 		require.NoError(t, earlier.Close())
-		require.Equal(t, expected, loadFile(t, b), "earlier size %d", size)
+		return loadFile(t, b)
 	}
+	require.Equal(t, "0123", truncateTwice(6))
+	require.Equal(t, "0123", truncateTwice(20))
+	expectOutcome(t, "truncation-beside-extension", "01\x00\x00", "01", truncateTwice(2))
 }
 
 func testAllocationByAnAppenderKeepsAnotherAppend(t *testing.T, f fixture) {
