@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -20,8 +21,21 @@ const signalDeliveryTimeout = time.Second
 // ignoredSignals receives the signals that end most producers, but that the Go runtime ignores.
 var ignoredSignals = make(chan os.Signal, 1)
 
+// fatalSignalMask has the bits of those signals, and of SIGINT and SIGTERM.
+var fatalSignalMask uint64 = 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGTERM-1)
+
 func init() {
-	signal.Notify(ignoredSignals, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGXCPU, syscall.SIGALRM)
+	// The producer inherits SIG_IGN from the shell. So does this process, but the runtime overwrites it.
+	inheritedMask := readSignalMask(fmt.Sprintf("/proc/%d/status", os.Getppid()), "SigIgn")
+	for _, number := range []syscall.Signal{
+		syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGXCPU, syscall.SIGALRM,
+		syscall.SIGXFSZ, syscall.SIGVTALRM, syscall.SIGIO, syscall.SIGPWR,
+	} {
+		if bit := uint64(1) << (number - 1); inheritedMask&bit == 0 {
+			fatalSignalMask |= bit
+			signal.Notify(ignoredSignals, number)
+		}
+	}
 }
 
 // pipelineReader reports no io.EOF if the signal that ended the producer has reached this process too.
@@ -63,20 +77,22 @@ func (r pipelineReader) Read(buffer []byte) (int, error) {
 	return byteCount, context.Cause(r.ctx)
 }
 
-// isSignalInDelivery reports whether one of those signals is pending, or is blocked, as it is during any handler.
+// isSignalInDelivery reports whether a fatal signal is pending, or is blocked, as it is during any handler.
 func isSignalInDelivery() bool {
-	const signalMask = 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGTERM-1) | 1<<(syscall.SIGUSR1-1) |
-		1<<(syscall.SIGUSR2-1) | 1<<(syscall.SIGXCPU-1) | 1<<(syscall.SIGALRM-1)
 	paths, _ := filepath.Glob("/proc/self/task/*/status")
-	for _, path := range paths {
-		status, _ := os.ReadFile(path) // The thread may have exited.
-		for line := range strings.Lines(string(status)) {
-			if name, value, _ := strings.Cut(line, ":"); name == "ShdPnd" || name == "SigBlk" {
-				if mask, _ := strconv.ParseUint(strings.TrimSpace(value), 16, 64); mask&signalMask != 0 {
-					return true
-				}
-			}
+	return slices.ContainsFunc(paths, func(path string) bool {
+		return readSignalMask(path, "ShdPnd", "SigBlk")&fatalSignalMask != 0
+	})
+}
+
+// readSignalMask returns the union of the masks fieldNames in statusPath, or 0 if that task has exited.
+func readSignalMask(statusPath string, fieldNames ...string) (union uint64) {
+	status, _ := os.ReadFile(statusPath)
+	for line := range strings.Lines(string(status)) {
+		if name, value, _ := strings.Cut(line, ":"); slices.Contains(fieldNames, name) {
+			mask, _ := strconv.ParseUint(strings.TrimSpace(value), 16, 64)
+			union |= mask
 		}
 	}
-	return false
+	return union
 }

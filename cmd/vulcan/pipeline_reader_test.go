@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"io"
 	"os"
+	"os/exec"
 	"os/signal"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // terminatedProducer ends as the producer of a pipeline does at a signal to the process group.
@@ -33,9 +36,30 @@ func TestPipelineReaderReportsNoEndOfInputAfterASignal(t *testing.T) {
 }
 
 func TestPipelineReaderFailsAfterASignalThatTheRuntimeIgnores(t *testing.T) {
-	for _, number := range []syscall.Signal{syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGXCPU, syscall.SIGALRM} {
+	for _, number := range []syscall.Signal{
+		syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGXCPU, syscall.SIGALRM,
+		syscall.SIGXFSZ, syscall.SIGVTALRM, syscall.SIGIO, syscall.SIGPWR,
+	} {
 		require.NoError(t, syscall.Kill(os.Getpid(), number))
 		_, err := io.ReadAll(newPipelineReader(t.Context(), strings.NewReader("partial")))
 		require.ErrorContains(t, err, number.String())
 	}
+}
+
+func TestPipelineReaderAcceptsASignalThatTheJobIgnores(t *testing.T) {
+	if os.Getenv("VULCAN_TEST_IS_CHILD") == "" {
+		output, err := exec.CommandContext(t.Context(), "sh", "-c",
+			`trap '' USR1; true | VULCAN_TEST_IS_CHILD=1 "$0" -test.run "$1"`, os.Args[0], t.Name()).CombinedOutput()
+		require.NoError(t, err, string(output))
+		return
+	}
+	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGUSR1))
+	_, err := io.ReadAll(newPipelineReader(t.Context(), strings.NewReader("complete")))
+	require.NoError(t, err)
+}
+
+func TestPipelineReaderFailsAfterSIGPIPE(t *testing.T) {
+	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGPIPE))
+	_, err := io.ReadAll(newPipelineReader(t.Context(), strings.NewReader("partial")))
+	knownbug.ExpectFailure(t, "commands-1", err == nil, "put saves the partial input")
 }
