@@ -26,6 +26,7 @@ const (
 // runHeartbeats registers the node, reports the groups that it leads, and moves
 // them to the nodes that the cluster map names.
 func (n *Node) runHeartbeats(ctx context.Context) {
+	n.registeredNodeID = readRegisteredNodeID(n.options)
 	for ctx.Err() == nil {
 		if err := errors.Join(n.sendHeartbeat(ctx), n.updateMembers(ctx)); err != nil && ctx.Err() == nil {
 			n.options.Logger.Warn("metadata heartbeat failed", "error", err)
@@ -45,6 +46,9 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 	nodeID, err := n.getVerifiedNodeID(ctx)
 	if err != nil {
 		return err
+	}
+	if nodeID != 0 {
+		n.setRegisteredNodeID(0)
 	}
 	response, err := controlclient.Poll(ctx, n.client, controlpb.MetadataHeartbeat, &controlpb.MetadataHeartbeatRequest{
 		NodeId:          uint32(nodeID),
@@ -74,9 +78,10 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		return err
 	}
 	// The last record at this address is the one that has accepted the heartbeat, even if it is removed by now.
-	for _, node := range n.client.Map().Record().GetMetadata().GetNodes() {
+	for _, node := range slices.Backward(n.client.Map().Record().GetMetadata().GetNodes()) {
 		if node.Address == n.options.Address && node.Name == n.options.Name {
-			n.registeredNodeID = node.Id
+			n.setRegisteredNodeID(node.Id)
+			break
 		}
 	}
 	return nil

@@ -32,9 +32,14 @@ func TestMetadataNodeThatIsRemovedBeforeItsFirstReplicaStaysRemoved(t *testing.T
 		return f.RunCommand("node", "drain", name, "--wait").ExitCode == 0
 	})
 	f.RequireCommand("node", "remove", name)
-	f.waitUntil("the node's heartbeat is refused", func() bool {
+	isRefused := func() bool {
 		require.NotContains(t, f.listNodes(), name)
 		log, err := os.ReadFile(f.GetLogPath(added[0]))
 		return err == nil && strings.Contains(string(log), "was removed")
-	})
+	}
+	f.waitUntil("the node's heartbeat is refused", isRefused)
+	require.NoError(t, f.KillNodes(added))
+	require.NoError(t, os.Truncate(f.GetLogPath(added[0]), 0))
+	f.startNodes(added)
+	f.waitUntil("its heartbeat is refused after a restart", isRefused)
 }
