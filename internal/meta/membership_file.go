@@ -32,6 +32,8 @@ type membership struct {
 	// UnmappedAddresses were in MetaAddresses before a map from another node, which may be outdated,
 	// replaced those. They stay until the control leader has answered a heartbeat.
 	UnmappedAddresses []string `json:"unmapped_addresses,omitempty"`
+	// NodeIDs maps those addresses to node ids. An id is 0 if such a map and the previous file disagree.
+	NodeIDs map[string]uint32 `json:"node_ids,omitempty"`
 	// RaftClusterID is that of the data directory to which the remaining fields apply, or 0.
 	RaftClusterID uint64 `json:"raft_cluster_id,string,omitempty"`
 	// BootstrapID and RestoredNs are those of the cluster map.
@@ -110,11 +112,21 @@ func (n *Node) buildMembership() membership {
 	record := clusterMap.Record()
 	current := membership{
 		ClusterID: record.ClusterId, BootstrapID: record.GetBootstrapID(), RestoredNs: record.RestoredNs,
-		MetaAddresses: n.options.Endpoint.AllMetaAddresses.Load(),
+		MetaAddresses: n.options.Endpoint.AllMetaAddresses.Load(), NodeIDs: make(map[string]uint32),
+	}
+	for _, node := range record.GetMetadata().GetNodes() {
+		if node.State != controlpb.NodeState_NODE_STATE_REMOVED {
+			current.NodeIDs[node.Address] = node.Id
+		}
 	}
 	if previous := n.previousMembership; previous.BootstrapID == current.BootstrapID && !n.hasMapOfLeader.Load() {
 		current.UnmappedAddresses = slices.DeleteFunc(slices.Concat(previous.MetaAddresses, previous.UnmappedAddresses),
 			func(address string) bool { return slices.Contains(current.MetaAddresses, address) })
+		for _, address := range slices.Concat(previous.MetaAddresses, previous.UnmappedAddresses) {
+			if current.NodeIDs[address] != previous.NodeIDs[address] {
+				current.NodeIDs[address] = 0
+			}
+		}
 	}
 	for _, node := range record.StorageNodes {
 		if node.State != controlpb.NodeState_NODE_STATE_REMOVED {

@@ -39,6 +39,7 @@ func (n *Node) serveReplicaWait(
 	response := &multiraftpb.DescribeWaitResponse{
 		Description: n.describeReplicaWait(), RunningAddresses: n.host.GetWaitStatus().RunningAddresses,
 		MemberAddresses: slices.Concat(known.MetaAddresses, known.UnmappedAddresses),
+		NodeId:          uint32(n.host.GetNodeID()), MemberIds: known.NodeIDs,
 	}
 	if current := n.client.Map(); current != nil {
 		response.MappedAddress = current.Record().GetMetadata().FindNode(uint32(n.host.GetNodeID())).GetAddress()

@@ -1,12 +1,15 @@
 package operations
 
 import (
+	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -69,18 +72,83 @@ func TestDeclarationAcceptsASurvivorAtANewAddress(t *testing.T) {
 	f.requireHealthy()
 	require.NoError(t, f.KillNodes(f.Nodes))
 	f.destroyNodes(nodes[1:])
-	newAddress := strings.Replace(nodes[0].Address, localcluster.LoopbackHost, "127.0.0.2", 1)
-	replaceAddress := func(file *config.File) {
-		if file.MetaAddresses[0] = newAddress; file.Address == nodes[0].Address {
-			file.Address = newAddress
-		}
-	}
-	f.editConfig(f.GetAdminConfigPath(), replaceAddress)
-	for _, node := range f.Nodes {
-		f.editConfig(f.GetConfigPath(node), replaceAddress)
-	}
+	f.moveMetadataNode(0, f.Nodes)
 	f.startNodes(f.Nodes)
 	f.waitUntilStatusContains("meta0 holds a group that has lost its majority")
 	f.declareLostUntilRecovery(nodes[1:])
 	f.requireFiles("/before", 1)
+}
+
+// moveMetadataNode changes the address of the metadata node at index, for the administrator and for nodes.
+func (f fixture) moveMetadataNode(index int, nodes []localcluster.Node) {
+	oldAddress := f.ListNodes(localcluster.RoleMeta)[index].Address
+	newAddress := strings.Replace(oldAddress, localcluster.LoopbackHost, "127.0.0.2", 1)
+	replaceAddress := func(file *config.File) {
+		if file.MetaAddresses[index] = newAddress; file.Address == oldAddress {
+			file.Address = newAddress
+		}
+	}
+	f.editConfig(f.GetAdminConfigPath(), replaceAddress)
+	for _, node := range nodes {
+		f.editConfig(f.GetConfigPath(node), replaceAddress)
+	}
+}
+
+func TestDeclarationWaitsForASuccessorAtTheSurvivorsFormerAddress(t *testing.T) {
+	f := startFixture(t, 3)
+	nodes, initialNodes := f.ListNodes(localcluster.RoleMeta), slices.Clone(f.Nodes)
+	require.NoError(t, f.KillNodes(nodes[:1]))
+	f.growCluster(4, 3)
+	successor := f.getNode("meta3")
+	f.RequireCommand("node", "drain", nodes[0].Name, "--wait")
+	f.RequireCommand("node", "remove", nodes[0].Name, "--force")
+	require.NoError(t, f.KillNodes(successor))
+	f.editConfig(f.GetConfigPath(successor[0]), func(file *config.File) { file.Address = nodes[0].Address })
+	f.startNodes(successor)
+	for _, node := range nodes[1:] {
+		f.waitUntil("the membership file lacks the first address of meta3", func() bool {
+			contents, err := os.ReadFile(f.getStatePath(node, ".membership.json"))
+			return err == nil && !strings.Contains(string(contents), successor[0].Address)
+		})
+	}
+	require.NoError(t, f.KillNodes(f.Nodes))
+	f.destroyNodes(nodes[1:])
+	f.moveMetadataNode(0, initialNodes)
+	f.startNodes(initialNodes)
+	f.waitUntilStatusContains("meta0 holds a group that has lost its majority")
+	result := f.RunCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address)
+	require.NotZero(t, result.ExitCode, result.Stdout)
+	require.Contains(t, result.Stderr, nodes[0].Address+" do not answer")
+}
+
+func TestDeclarationIgnoresAJustRemovedNode(t *testing.T) {
+	t.Parallel()
+	f := fixture{testcluster.Start(t, testcluster.Options{MetaCount: 4, StorageCount: 3, Configure: configureNode}), t}
+	nodes := f.ListNodes(localcluster.RoleMeta)
+	f.requireHealthy()
+	f.RequireCommand("node", "drain", nodes[3].Name, "--wait")
+	f.RequireCommand("node", "remove", nodes[3].Name)
+	require.NoError(t, f.KillNodes(nodes))
+	f.destroyNodes(nodes[1:3])
+	f.startNodes(nodes[:3])
+	f.waitUntilStatusContains("meta0 holds a group that has lost its majority")
+	result := f.RunCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address)
+	knownbug.ExpectIntermittentFailure(t, "commands-3", strings.Contains(result.Stderr, nodes[3].Address),
+		"a removed node counts as absent")
+}
+
+func TestDeclarationRecoversWithEmptyNodesAtNewAddresses(t *testing.T) {
+	f := startFixture(t, 3)
+	nodes := f.ListNodes(localcluster.RoleMeta)
+	f.requireHealthy()
+	require.NoError(t, f.KillNodes(f.Nodes))
+	f.destroyNodes(nodes[1:])
+	f.moveMetadataNode(1, f.Nodes)
+	f.moveMetadataNode(2, f.Nodes)
+	f.startNodes(f.Nodes)
+	f.waitUntil("the declaration succeeds", func() bool {
+		return f.RunCommand("node", "declare-lost", nodes[1].Name, nodes[2].Name).ExitCode == 0
+	})
+	knownbug.ExpectFailure(t, "commands-3", f.RunCommand("status", "--wait", "10s").ExitCode != 0,
+		"a successful declaration has no effect")
 }

@@ -111,8 +111,15 @@ func (c *Client) DeclareLost(ctx context.Context, nodes []string) (groups []uint
 // listAbsentNodes returns the sorted addresses of the other members that responses name, except excludedAddresses.
 func listAbsentNodes(responses []*multiraftpb.DescribeWaitResponse, excludedAddresses []string) (absent []string) {
 	for _, response := range responses {
-		absent = append(absent, response.MemberAddresses...)
-		excludedAddresses = append(excludedAddresses, response.MappedAddress)
+		for _, address := range response.MemberAddresses {
+			// Another node may have taken the address that a running node has left.
+			isSameNode := func(running *multiraftpb.DescribeWaitResponse) bool {
+				return running.MappedAddress == address && running.NodeId == response.MemberIds[address]
+			}
+			if !slices.ContainsFunc(responses, isSameNode) {
+				absent = append(absent, address)
+			}
+		}
 	}
 	slices.Sort(absent)
 	return slices.DeleteFunc(slices.Compact(absent),

@@ -2103,6 +2103,9 @@ type DescribeWaitResponse struct {
 	MemberAddresses []string `protobuf:"bytes,3,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty"`
 	// This node's address in that map. It is outdated if the node has moved while there was no control leader.
 	MappedAddress string `protobuf:"bytes,4,opt,name=mapped_address,json=mappedAddress,proto3" json:"mapped_address,omitempty"`
+	NodeId        uint32 `protobuf:"varint,5,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The id of the node at each of member_addresses. It is 0 or absent if unknown.
+	MemberIds     map[string]uint32 `protobuf:"bytes,6,rep,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2163,6 +2166,20 @@ func (x *DescribeWaitResponse) GetMappedAddress() string {
 		return x.MappedAddress
 	}
 	return ""
+}
+
+func (x *DescribeWaitResponse) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *DescribeWaitResponse) GetMemberIds() map[string]uint32 {
+	if x != nil {
+		return x.MemberIds
+	}
+	return nil
 }
 
 type Bootstrap_Group struct {
@@ -2411,12 +2428,18 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\x13DeclareLostResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"\x15\n" +
-	"\x13DescribeWaitRequest\"\xb7\x01\n" +
+	"\x13DescribeWaitRequest\"\xdf\x02\n" +
 	"\x14DescribeWaitResponse\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12+\n" +
 	"\x11running_addresses\x18\x02 \x03(\tR\x10runningAddresses\x12)\n" +
 	"\x10member_addresses\x18\x03 \x03(\tR\x0fmemberAddresses\x12%\n" +
-	"\x0emapped_address\x18\x04 \x01(\tR\rmappedAddressB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
+	"\x0emapped_address\x18\x04 \x01(\tR\rmappedAddress\x12\x17\n" +
+	"\anode_id\x18\x05 \x01(\rR\x06nodeId\x12O\n" +
+	"\n" +
+	"member_ids\x18\x06 \x03(\v20.multiraftpb.DescribeWaitResponse.MemberIdsEntryR\tmemberIds\x1a<\n" +
+	"\x0eMemberIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
 
 var (
 	file_multiraftpb_multiraft_proto_rawDescOnce sync.Once
@@ -2431,7 +2454,7 @@ func file_multiraftpb_multiraft_proto_rawDescGZIP() []byte {
 }
 
 var file_multiraftpb_multiraft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_multiraftpb_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_multiraftpb_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(Notice_Kind)(0),             // 0: multiraftpb.Notice.Kind
 	(*Entry)(nil),                // 1: multiraftpb.Entry
@@ -2462,6 +2485,7 @@ var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(*DescribeWaitRequest)(nil),  // 26: multiraftpb.DescribeWaitRequest
 	(*DescribeWaitResponse)(nil), // 27: multiraftpb.DescribeWaitResponse
 	(*Bootstrap_Group)(nil),      // 28: multiraftpb.Bootstrap.Group
+	nil,                          // 29: multiraftpb.DescribeWaitResponse.MemberIdsEntry
 }
 var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	2,  // 0: multiraftpb.Membership.members:type_name -> multiraftpb.Member
@@ -2489,12 +2513,13 @@ var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	5,  // 22: multiraftpb.SnapshotPage.configuration:type_name -> multiraftpb.Configuration
 	21, // 23: multiraftpb.ReadQuorum.voters:type_name -> multiraftpb.Voter
 	21, // 24: multiraftpb.GetTermResponse.voter:type_name -> multiraftpb.Voter
-	3,  // 25: multiraftpb.Bootstrap.Group.membership:type_name -> multiraftpb.Membership
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	29, // 25: multiraftpb.DescribeWaitResponse.member_ids:type_name -> multiraftpb.DescribeWaitResponse.MemberIdsEntry
+	3,  // 26: multiraftpb.Bootstrap.Group.membership:type_name -> multiraftpb.Membership
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_multiraftpb_multiraft_proto_init() }
@@ -2508,7 +2533,7 @@ func file_multiraftpb_multiraft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_multiraftpb_multiraft_proto_rawDesc), len(file_multiraftpb_multiraft_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
