@@ -8,6 +8,3 @@
 | `get FILE LINK > out` replaced a link like `/dev/stdout` | Its target is then a regular file | A link to a standard stream is refused | `TestGetKeepsALinkToItsStandardOutput` |
 | `get -r / DIR//` gave `ENOENT` | The root's base name `/` made the target equal the argument | That name becomes `.` | `TestGetCopiesTheRootIntoAPathWithTrailingSlashes` |
 | `restore --at` gave an empty file the `mtime` of its later save | The first save keeps no earlier `mtime` | It is at most the requested instant | `TestRestoreBeforeTheFirstSaveGivesNoLaterModificationTime` |
-
-**Unchanged:** A partly expired `restore --at` exits with 1, and gives a directory its oldest retained permissions. By reading, that
-exposes no entry: history expires in order, so each retained entry was still in the directory when it got those permissions.

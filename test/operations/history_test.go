@@ -14,6 +14,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -94,6 +95,22 @@ func TestRestoreReportsDeletionThatIsPartlyReclaimed(t *testing.T) {
 	require.Contains(t, result.Stderr, "restore /tree: the history is incomplete before")
 	_, err = files.Stat(ctx, "/tree/1")
 	require.NoError(t, err)
+}
+
+func TestPartlyExpiredRestoreGivesNoLaterPermissions(t *testing.T) {
+	f := startFixture(t, 3)
+	ctx, files := t.Context(), f.Connect(t)
+	require.NoError(t, errors.Join(files.Mkdir(ctx, "/tree", 0o755), files.Mkdir(ctx, "/tree/private", 0o700)))
+	require.NoError(t, files.WriteFile(ctx, "/tree/private/file", []byte("data"), 0o644))
+	info, err := files.Stat(ctx, "/tree/private/file")
+	require.NoError(t, errors.Join(err, files.Chmod(ctx, "/tree/private", 0o755)))
+	f.collectGarbage("--retention", "0s")
+
+	_, err = files.Restore(ctx, "/tree", client.RestoreOptions{At: info.ModTime(), Destination: "/copy"})
+	require.ErrorIs(t, err, client.ErrHistoryIncomplete)
+	info, err = files.Stat(ctx, "/copy/private")
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "restore-expired-permissions", info.Mode().Perm() == 0o755, "the copy has the later mode")
 }
 
 func TestHistorySurvivesBackupAndRestore(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
@@ -26,6 +27,16 @@ func TestMountStartsThroughALinkThatEndsInADot(t *testing.T) {
 		return strings.Contains(loadFile(t, f.GetLogPath(node)), `"mounted"`)
 	})
 	require.Equal(t, "saved", loadFile(t, f.a+"/file"))
+
+	require.NoError(t, f.KillNodes([]localcluster.Node{node}))
+	require.NoError(t, errors.Join(os.Truncate(f.GetLogPath(node), 0), f.StartNode(node)))
+	isMounted := false
+	waitUntil(t, "the successor serves or fails", func() bool {
+		log := loadFile(t, f.GetLogPath(node))
+		isMounted = strings.Contains(log, `"mounted"`)
+		return isMounted || strings.Contains(log, "not connected")
+	})
+	knownbug.ExpectIntermittentFailure(t, "commands-5", !isMounted, "a killed mount does not restart")
 }
 
 func TestMoveOntoItselfFromARootSquashMountIsRefused(t *testing.T) {

@@ -273,5 +273,20 @@ func TestLostRenameAfterALostUnlinkIsUndone(t *testing.T) {
 	})
 	paths := s.listPaths()
 	require.Contains(t, paths, "/b/first")
-	knownbug.ExpectFailure(t, "recovery-1", paths["/a/local"] == 0, "the file has neither name of the rename")
+	knownbug.ExpectFailure(t, "restarts-4", paths["/a/local"] == 0, "the file has neither name of the rename")
+}
+
+func TestPartlyLostRenameBeforeAChmodKeepsOneName(t *testing.T) {
+	s := newScenario(t)
+	file, mode := s.listPaths()["/a/local"], uint32(0o600)
+	s.linkFile(s.a, "local", s.b, "first")
+	s.removeEntry(s.a, "local", false)
+	s.Recover()
+	s.loseChange(0b0100, func(s *scenario) {
+		s.renameEntry(s.b, "first", s.c, "second")
+		s.client.Mutate(&namespacepb.SetAttributes{Inode: file, Changes: &namespacepb.AttributeChanges{Mode: &mode}})
+	})
+	paths := s.listPaths()
+	hasBothNames := paths["/b/first"] == file && paths["/c/second"] == file
+	knownbug.ExpectFailure(t, "restarts-4", hasBothNames, "the file has both names of the rename")
 }

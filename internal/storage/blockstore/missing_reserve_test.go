@@ -2,6 +2,8 @@ package blockstore
 
 import (
 	"os"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,12 +24,7 @@ func TestStoreOpensOnAFullDiskWithoutAReserveFile(t *testing.T) {
 	defer filler.Close()
 	store.reopen(func() {
 		require.NoError(t, os.Remove(store.getReservePath()))
-		require.NoError(t, unix.Syncfs(int(filler.Fd()))) // Freed blocks become available at the next commit.
-		for size, step := int64(0), int64(64<<20); step >= pageSize; step /= 2 {
-			for unix.Fallocate(int(filler.Fd()), 0, size, step) == nil {
-				size += step
-			}
-		}
+		allocateFreeSpace(t, filler)
 	})
 	store.requireBlocks(1, blocks...)
 
@@ -35,4 +32,44 @@ func TestStoreOpensOnAFullDiskWithoutAReserveFile(t *testing.T) {
 	timer := time.AfterFunc(3*time.Second, func() { _ = filler.Truncate(0) })
 	require.NoError(t, store.index.checkpoint(t.Context()))
 	knownbug.ExpectFailure(t, "full-disk-upgrade", !timer.Stop(), "a deletion needs free space")
+}
+
+func allocateFreeSpace(t *testing.T, filler *os.File) {
+	require.NoError(t, unix.Syncfs(int(filler.Fd()))) // Freed blocks become available at the next commit.
+	for size, step := int64(0), int64(64<<20); step >= pageSize; step /= 2 {
+		for unix.Fallocate(int(filler.Fd()), 0, size, step) == nil {
+			size += step
+		}
+	}
+}
+
+func TestStoreOpensOnAFullDiskAfterAnInterruptedOpen(t *testing.T) {
+	if directory := os.Getenv("VULCAN_TEST_FULL_DIRECTORY"); directory != "" {
+		_, err := Open(Options{Directory: directory})
+		require.NoError(t, err)
+		return
+	}
+	_, mountPath := mountImage(t)
+	store, blocks := openStore(t, Options{Directory: mountPath}), storagetest.MakeBlocks(10, 1000)
+	store.putBlocks(1, blocks...)
+	filler, err := os.CreateTemp(mountPath, "filler")
+	require.NoError(t, err)
+	defer filler.Close()
+	store.reopen(func() {
+		// The interrupted open has released these files, and another program takes their space.
+		require.NoError(t, os.Remove(store.getReservePath()))
+		allocateFreeSpace(t, filler)
+		store.releaseExpendableFiles()
+		allocateFreeSpace(t, filler)
+		// A failed write of the manifest ends the process, so a child opens the store.
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
+		child.Env = append(os.Environ(), "VULCAN_TEST_FULL_DIRECTORY="+mountPath)
+		output, err := child.CombinedOutput()
+		lacksSpace := err != nil && strings.Contains(string(output), unix.ENOSPC.Error())
+		require.True(t, err == nil || lacksSpace, string(output))
+		knownbug.ExpectIntermittentFailure(t, "probes-5", lacksSpace, "the open needs free space")
+		require.NoError(t, filler.Truncate(0))
+		require.NoError(t, unix.Syncfs(int(filler.Fd())))
+	})
+	store.requireBlocks(1, blocks...)
 }

@@ -1,0 +1,6 @@
+# A killed mount does not restart through a symbolic link to `DIRECTORY/.` (open)
+
+- **Found by** an independent model that tested the fixes to commands.
+- **Symptom.** With `kernel_permissions`, the successor exits with `ENOTCONN`. Links to `DIRECTORY` and `DIRECTORY/` work.
+- **Cause.** Probably the permission check for `.` on the dead mount. No fix was tried.
+- **Test.** The restart in `TestMountStartsThroughALinkThatEndsInADot`, an expected failure.
