@@ -6,3 +6,4 @@
 - **Fix:** all descriptors of one exit share one poll. That case takes 0.3 s and 2 s of CPU time.
 - **Remains:** after the exit, each descriptor still lists the machine's save records. With 200 files and 2,000 entries in `/dev/shm`, it took 33 s.
 - **Test:** `TestKilledWorkersWithInheritedLocksTakeBoundedCPUTime`.
+  `TestKilledWorkersListTheSaveRecordsOncePerExit`, an expected failure, counts the remaining listings.

@@ -9,3 +9,4 @@
 - **Limit.** As for [saves-13](saves-13-overlay-o-path.md), a symbolic link in the path hides the overlay. So do a relative or
   bind-mounted `lowerdir`, an overlay on its own `lowerdir`, and a bind mount of its subdirectory (forks-5), because paths are compared as strings.
 - **Test.** `TestKernelIdentity/OverlayCopiesUpAFileAtItsFirstLookup`.
+  `TestKernelIdentity/OverlayCopiesUpAFileThroughAnIndirectPath` is an expected failure for the limit.

@@ -9,3 +9,4 @@
 - **Limit:** that needs the permission to trace the caller, which Yama can deny to a mount of a user other than root.
 - **Cost:** while a stopping mount writes any file, those two calls each scan `/proc/PID/fd`.
 - **Test:** `TestUnsynchronizedDotLockTransactionAcrossARestart`.
+  `TestUntraceableDotLockTransactionAcrossARestart` is an expected failure for the limit.

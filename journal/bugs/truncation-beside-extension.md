@@ -8,3 +8,4 @@
 - **Failed attempts.** Saving the earlier change of size first, in four variants. Each made random sequences wrong that had been right, and
   some lost data, because the first open is then based on an outdated version.
 - **Test.** `TestSizeChangesBesideOtherOpens/TruncationRemovesUnsavedExtension`, an expected failure.
+  So is one case of `TestSizeChangesBesideOtherOpens/LaterTruncationDeterminesSize`.

@@ -11,7 +11,7 @@ func TestHandOffToOrphans(t *testing.T) {
 	runCases(t, startCluster(t),
 		testBackgroundToolExtendsUnsavedBytes, testUnrelatedOrphanReadsSavedVersion, testUnrelatedSessionIsNoRecipient,
 		testOrphanFromBeforeTheLastWriteReadsSavedVersion, testShellExitsDuringTheOpenOfItsTool,
-		testReusedIDOfAnOpenerGivesNoHandOff)
+		testReusedIDOfAnOpenerGivesNoHandOff, testAdoptedOrphanOfAnEarlierChildReadsSavedVersion)
 }
 
 const writeHeader = `os.write(table := os.open("table", os.O_WRONLY | os.O_TRUNC), b"header\n")`
@@ -134,4 +134,21 @@ assert child == opener.value, child
 signal.pause()`)
 	program.requireLine("old")
 	program.requireLine("old")
+}
+
+// The writer is PID 1 of its namespace, so it becomes the parent of the orphan.
+func testAdoptedOrphanOfAnEarlierChildReadsSavedVersion(t *testing.T, f fixture) {
+	requireRoot(t)
+	saveFile(t, f.a+"/table", "old\n")
+	expectOutcome(t, "trailers-3", "old\n", "header\n", runShell(t, f.a, `unshare --pid --kill-child python3 -c "$1"`, `
+import os, subprocess, time
+shell = subprocess.Popen("exec 8<&0; read -r line; (read -r line <&8; exec cat table) &",
+    shell=True, stdin=subprocess.PIPE, bufsize=0)
+time.sleep(0.05)  # Start times have a resolution of 10 ms.
+`+writeHeader+`
+time.sleep(0.05)
+shell.stdin.write(b"\n")
+shell.wait()
+shell.stdin.close()
+os.wait()`))
 }
