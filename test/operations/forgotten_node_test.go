@@ -133,8 +133,10 @@ func TestDeclarationIgnoresAJustRemovedNode(t *testing.T) {
 	f.startNodes(nodes[:3])
 	f.waitUntilStatusContains("meta0 holds a group that has lost its majority")
 	result := f.RunCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address)
-	knownbug.ExpectIntermittentFailure(t, "commands-3", strings.Contains(result.Stderr, nodes[3].Address),
-		"a removed node counts as absent")
+	if result.ExitCode != 0 {
+		require.Contains(t, result.Stderr, nodes[3].Address)
+	}
+	knownbug.ExpectIntermittentFailure(t, "commands-3", result.ExitCode != 0, "a removed node counts as absent")
 }
 
 func TestDeclarationRecoversWithEmptyNodesAtNewAddresses(t *testing.T) {
