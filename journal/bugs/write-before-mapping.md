@@ -23,7 +23,7 @@
   reads the overlap, so it waits in a storage outage.
 - **Remains:** the mapping misses the open's unsaved writes. And the save still replaces the stores if the mapping has left no evidence:
   another open maps the file after it and reads its pages first, and it ends before the save. Those requests are an independent writer's.
-- **Also remains** (leases-6, forks-7): the evidence is missed after `mprotect`, or if another open of the same process is read-only or has read
+- **Also remains** (leases-6, forks-7): the evidence is missed after `mprotect`, or if another open of the same process has read
   pages, and has no mapping. `copy_file_range` misses the stores without an error, and they undo a later `ftruncate`.
   `TestMappedWorkers/StoresWithoutEvidence` is the expected failure.
 - **Second fix:** workers that call `fsync` between the header and `mmap` lost rows. A trace showed that a header saved before any

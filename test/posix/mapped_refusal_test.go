@@ -10,7 +10,8 @@ import (
 // TestRefusedWritesBesideMappings checks what a working copy with unsaved stores saves after a quota refuses a write.
 func TestRefusedWritesBesideMappings(t *testing.T) {
 	runCases(t, startCluster(t), testRefusedRewriteWithStoresSavesNothing, testRefusedRewriteAfterUnmapSavesNothing,
-		testRefusedWriteKeepsStoresOfAnotherProcess, testFaultAfterLargeWriteFailsNoSave)
+		testRefusedWriteKeepsStoresOfAnotherProcess, testFaultAfterLargeWriteFailsNoSave,
+		testChildCloseReportsDroppedStores)
 }
 
 const refusedWritePrelude = `
@@ -122,4 +123,22 @@ own_mapping[0]
 mapping.flush()
 os.fsync(writer)`, strconv.Itoa(projectLimitBytes*5/8)).waitForExit()
 	require.Equal(t, "Ald", loadFile(t, b+"/file")[:3])
+}
+
+func testChildCloseReportsDroppedStores(t *testing.T, f fixture) {
+	a, _ := f.createProject(t)
+	saveFile(t, a+"/file", "old")
+	program := startSteppedProgram(t, a, refusedWritePrelude+`
+descriptor, mapping = open_mapping()
+later = open_mapping()
+close_after_refusal(os.open(sys.argv[1], os.O_RDWR))
+if os.fork() == 0:
+    mapping[0] = 65
+    try: os.close(descriptor)
+    except OSError as error: send_line(errno.errorcode[error.errno])
+    else: send_line("saved")
+    os._exit(0)
+os.wait()`, "file")
+	program.requireLine("EDQUOT") // The rewrite's close.
+	program.requireLine("EDQUOT") // The child's close.
 }

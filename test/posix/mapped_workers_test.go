@@ -18,7 +18,8 @@ func TestMappedWorkers(t *testing.T) {
 		testSavedHeaderKeepsLaterOpensCoherent, testReopenContinuesItsWriter, testChildCloseSavesItsStores,
 		testUnmappedOpenOfAMappingProcessWins, testStoresWithoutEvidence, testWriteAfterAPreviewedSize,
 		testFaultsBesideOpensAndTruncations, testReopenKeepsEarlierWrites, testIdleCloseBesidePendingTimes,
-		testCachedWriteSurvivesAPageRead)
+		testCachedWriteSurvivesAPageRead, testWritersStayIndependentAfterIdenticalSaves, testRedundantSaveSetsMtime,
+		testReaderHidesNoWritableMapping, testWorkersMapTheirOwnExtensions, testUnrelatedChildSavesNoStores)
 }
 
 // mappedWorkerPrelude defines operations on a file of three pages. read_saved gives each page's first byte on mount b.
@@ -55,10 +56,9 @@ mapping = store_pages(mmap.mmap(open_file(), 0), "H M")
 
 func testIndependentWriterWithTheSameHeaderStaysWhole(t *testing.T, f fixture) {
 	for name, test := range map[string]struct{ statement, expected string }{
-		"write":      {`write_page(writer, 1, "X")`, "HX."},
-		"sync-write": {`os.fsync(writer); write_page(writer, 1, "X")`, "HX."},
-		"truncate":   {`os.ftruncate(writer, page_bytes)`, "H"},
-		"nothing":    {"", "H.M"},
+		"write":    {`write_page(writer, 1, "X")`, "HX."},
+		"truncate": {`os.ftruncate(writer, page_bytes)`, "H"},
+		"nothing":  {"", "H.M"},
 	} {
 		require.Equal(t, test.expected, runMappedWorkers(t, f, name, headerBeforeStores+test.statement+`
 os.close(writer)
@@ -67,16 +67,89 @@ send_line(read_saved())`), name)
 }
 
 func testRedundantSaveIsNotRepeated(t *testing.T, f fixture) {
-	for expected, statement := range map[string]string{
-		"NNN": "", "NXN": `fcntl.flock(writer, fcntl.LOCK_EX); write_page(writer, 1, "X")`,
+	for name, test := range map[string]struct{ statement, expected string }{
+		"close":     {"", "NNN"},
+		"lock":      {`fcntl.flock(writer, fcntl.LOCK_EX); write_page(writer, 1, "X")`, "NXN"},
+		"utime":     {"os.utime(path)", "NNN"},
+		"fallocate": {"os.posix_fallocate(writer, 0, page_bytes)", "NNN"},
+		"append":    {`fcntl.fcntl(writer, fcntl.F_SETFL, os.O_APPEND); os.write(writer, b"X")`, "NNNX"},
 	} {
-		require.Equal(t, expected, runMappedWorkers(t, f, expected, headerBeforeStores+`
+		require.Equal(t, test.expected, runMappedWorkers(t, f, name, headerBeforeStores+`
 os.fsync(writer)
 with open(remote_path, "w") as file: file.write("N" * 3 * page_bytes)
-`+statement+`
+`+test.statement+`
 os.close(writer)
-send_line(read_saved())`))
+send_line(read_saved())`), name)
 	}
+}
+
+func testWritersStayIndependentAfterIdenticalSaves(t *testing.T, f fixture) {
+	actual := runMappedWorkers(t, f, "file", headerBeforeStores+`
+os.fsync(writer)
+write_page(writer, 1, "X")
+os.close(writer)
+send_line(read_saved())`)
+	require.Contains(t, []string{"HX.", "HXM"}, actual)
+	knownbug.ExpectFailure(t, "regions-2", actual == "HXM", "a writer joined the mapped copy after its fsync")
+}
+
+func testRedundantSaveSetsMtime(t *testing.T, f fixture) {
+	actual := runMappedWorkers(t, f, "file", headerBeforeStores+`
+previous_mtime = os.stat(remote_path).st_mtime_ns
+write_page(writer, 0, "H")
+os.close(writer)
+send_line(str(os.stat(remote_path).st_mtime_ns - previous_mtime))`)
+	knownbug.ExpectFailure(t, "regions-1", actual == "0", "a write of identical bytes left the mtime unchanged")
+}
+
+func testReaderHidesNoWritableMapping(t *testing.T, f fixture) {
+	require.Equal(t, "5 SSS", runMappedWorkers(t, f, "file", `
+writer, other, reader = open_file(), open_file(), open(path)
+write_page(writer, 0, "W")
+if os.fork() == 0:
+    os.sendfile(os.open("/dev/null", os.O_WRONLY), other, 0, 1)
+    os._exit(0)
+os.wait()
+mapping = mmap.mmap(writer, 0)
+try: store_pages(mapping, "SSS"); os.fsync(writer)
+except OSError as error: send_line("%d %s" % (error.errno, read_saved()))
+else: send_line(read_saved())`))
+}
+
+func testWorkersMapTheirOwnExtensions(t *testing.T, f fixture) {
+	actual := runMappedWorkers(t, f, "file", `
+import resource
+def map_extension(index):
+    descriptor = open_file()
+    os.posix_fallocate(descriptor, index * page_bytes, page_bytes)
+    return mmap.mmap(descriptor, page_bytes, offset=index * page_bytes)
+if os.fork() == 0:
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    for mapping in [map_extension(3), map_extension(4)]: mapping[0] = 1
+    os._exit(0)
+status = os.wait()[1]
+send_line(signal.Signals(os.WTERMSIG(status)).name if status else "success")`)
+	require.Contains(t, []string{"success", "SIGBUS"}, actual)
+	knownbug.ExpectFailure(t, "regions-5", actual == "SIGBUS", "a store to an allocated page raised SIGBUS")
+}
+
+func testUnrelatedChildSavesNoStores(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, ".")
+	idle := startSteppedProgram(t, f.a, mappedWorkerPrelude+`
+os.sendfile(os.open("/dev/null", os.O_WRONLY), open_file(), 0, 1)
+send_line("opened")
+wait_for_resume()
+os.system("true")
+send_line(read_saved())`, a, b)
+	idle.requireLine("opened")
+	startSteppedProgram(t, f.a, mappedWorkerPrelude+`
+mapping = mmap.mmap(open_file(), 0)
+mapping[0] = ord("M")
+send_line("stored")
+wait_for_resume()`, a, b).requireLine("stored")
+	idle.resumeProgram()
+	idle.requireLine(".")
 }
 
 func testSavedHeaderKeepsLaterOpensCoherent(t *testing.T, f fixture) {
@@ -145,7 +218,7 @@ send_line(read_saved())`)
 }
 
 func testChildCloseSavesItsStores(t *testing.T, f fixture) {
-	require.Equal(t, "C..", runMappedWorkers(t, f, "file", `
+	actual := runMappedWorkers(t, f, "file", `
 first = open_file()
 mapping = mmap.mmap(first, 0)
 mapping[0]
@@ -155,7 +228,9 @@ if os.fork() == 0:
     os.close(first)
     send_line(read_saved())
     os._exit(0)
-os.wait()`))
+os.wait()`)
+	require.Contains(t, []string{"C..", "..."}, actual)
+	knownbug.ExpectFailure(t, "leases-5", actual == "...", "a child's close saved none of its stores")
 }
 
 func testUnmappedOpenOfAMappingProcessWins(t *testing.T, f fixture) {

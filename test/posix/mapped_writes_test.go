@@ -18,6 +18,7 @@ func TestWritesToAMappedFile(t *testing.T) {
 	runCases(t, startCluster(t),
 		testFollowerOfAMappedWriterReachesTheEnd,
 		testWriteDoesNotUndoALaterStore,
+		testWriteBesideMmapCallsKeepsALaterStore,
 		testStoresToItsPageDoNotUndoAWrite,
 		testSendfileDuringOwnExtension,
 	)
@@ -46,9 +47,8 @@ mapping, state = mmap.mmap(descriptor, 4096), memoryview(mmap.mmap(-1, 16)).cast
 STOP, COUNT = 0, 1
 `
 
-func testWriteDoesNotUndoALaterStore(t *testing.T, f fixture) {
-	requirePrograms(t, "python3")
-	const program = sharedPagePrologue + `
+// clearedWritesLoop sets a byte 300 times with pwrite. A child clears it through the mapping, and counts that.
+const clearedWritesLoop = `
 if os.fork() == 0:
     while not state[STOP]:
         if mapping[0]:
@@ -60,6 +60,25 @@ try:
         while mapping[0]: time.sleep(.001)
 finally: state[STOP] = 1
 assert os.wait()[1] == 0
+`
+
+func testWriteBesideMmapCallsKeepsALaterStore(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	program := startSteppedProgram(t, f.a, sharedPagePrologue+`
+for _ in range(2):
+    if os.fork() == 0:
+        while not state[STOP]: mmap.mmap(descriptor, 4096).close()
+        os._exit(0)
+descriptor = os.open(sys.argv[1], os.O_RDWR)`+clearedWritesLoop+`
+for _ in range(2): assert os.wait()[1] == 0
+send_line(str(state[COUNT] > 300))`, a)
+	knownbug.ExpectIntermittentFailure(t, "regions-6", program.readLine() == "True", "a write undid a later store")
+	program.waitForExit()
+}
+
+func testWriteDoesNotUndoALaterStore(t *testing.T, f fixture) {
+	requirePrograms(t, "python3")
+	const program = sharedPagePrologue + clearedWritesLoop + `
 assert state[COUNT] == 300, f"the child saw {state[COUNT]} of 300 writes"`
 	a, _ := f.getPaths("file")
 	runShell(t, f.Directory, `python3 -c "$@"`, program, a)

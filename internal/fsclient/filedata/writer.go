@@ -95,6 +95,8 @@ type Status struct {
 	HasOnlyExtension bool
 	// HasOnlyPunches is set if the changes only zero ranges of Base.
 	HasOnlyPunches bool
+	// HasFailed is set if the changes can no longer be saved.
+	HasFailed bool
 }
 
 // OpenWriter returns a clean working copy of version. It fails like OpenReader.
@@ -120,6 +122,7 @@ func (w *Writer) GetStatus() Status {
 		Size:                w.content.size,
 		ModifyTime:          w.changes.modifyTime,
 		Dirty:               w.changes.isDirty,
+		HasFailed:           w.err != nil,
 		Used:                w.isUsed.Load(),
 		ExtendsBase:         !w.changes.overwritesBase,
 		HasPositionalChange: w.changes.hasPositionalChange,

@@ -178,11 +178,6 @@ func (c *lockCall) completeGrant(ctx context.Context, result metaclient.Result) 
 	}
 	handles := evaluate(f, func() []*Handle { return c.granted.handles })
 	c.setMovableHandles(handles...)
-	for _, other := range handles {
-		if err := other.dropRedundantChanges(ctx); err != nil && !other.isClosing.Load() {
-			return err
-		}
-	}
 	isRangeLock := c.Lock.Class == namespacepb.LockClass_LOCK_CLASS_FCNTL
 	if err := h.refreshUnderLock(ctx, result.Session, isRangeLock); err != nil {
 		return err

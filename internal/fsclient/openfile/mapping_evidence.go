@@ -76,13 +76,17 @@ func (h *Handle) attributeStoresAfterFailure(ctx context.Context, thread procfs.
 // inspectMappings reports whether the process of thread has a shared mapping that none of its other handles accounts
 // for, and if so, whether one of its mappings allows stores. The caller holds no lock.
 func (h *Handle) inspectMappings(thread procfs.ThreadID) (isMapped, allowsStores bool) {
-	mappingCount, allowsStores := procfs.CountSharedMappings(thread, uint64(h.file.number))
+	mappingCount, readOnlyCount, allowsStores := procfs.CountSharedMappings(thread, uint64(h.file.number))
 	process := procfs.FindProcess(thread)
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
 	for _, other := range h.file.handles {
-		if other != h && (other.isReader || other.mappingEvidence != noKnownMapping) && !other.isClosing.Load() &&
-			other.getMappingProcessLocked() == process {
+		switch {
+		case other == h || other.isClosing.Load() || other.getMappingProcessLocked() != process:
+		case other.isReader && readOnlyCount > 0: // A read-only open accounts for no writable mapping.
+			readOnlyCount--
+			mappingCount--
+		case other.mappingEvidence != noKnownMapping:
 			mappingCount--
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // the overlapping bytes are identical, as when each worker writes the same header. Otherwise that save fails: the pages
 // did not show the writes, so a store that restores an overwritten value leaves no trace.
 //
-// A handle without evidence of a mapping may be an independent writer, so it never merges; see redundant_save.go.
+// A handle without evidence of a mapping may be an independent writer, so it never merges.
 
 // missedStores holds the fields of a working copy for those rules. File.mu guards them.
 type missedStores struct {
@@ -27,8 +27,6 @@ type missedStores struct {
 	mayBeOwn bool
 	// mergesIdenticalBytes is set in both copies.
 	mergesIdenticalBytes bool
-	// isRedundant is set from a save that found all changes in the newest version until the next edit.
-	isRedundant bool
 }
 
 // recordMissedStoresLocked notes a writeback to w in the private copies of v.
@@ -43,7 +41,6 @@ func (w *workingCopy) recordMissedStoresLocked(v *View, start, end int64) {
 
 // dropOverwrittenStoresLocked follows an edit of w, whose size was previousSize. The caller holds w.mu.
 func (w *workingCopy) dropOverwrittenStoresLocked(previousSize int64) {
-	w.missedStores.isRedundant = false
 	w.missedStores.ranges.RemoveAll(w.editedRanges)
 	if w.status.Size < previousSize {
 		w.missedStores.ranges.Remove(w.status.Size, math.MaxInt64)
@@ -52,7 +49,6 @@ func (w *workingCopy) dropOverwrittenStoresLocked(previousSize int64) {
 
 // dropSavedStoresLocked follows a move of w to a version that includes or has replaced all saved stores.
 func (w *workingCopy) dropSavedStoresLocked() {
-	w.missedStores.isRedundant = false
 	if missed := &w.missedStores; missed.source != nil && !missed.source.hasMappedStoresLocked() {
 		missed.ranges, missed.source = nil, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 )
 
 // Workers that each write the same header before they map a file have overlapping writes, but their saves add nothing.
@@ -14,10 +15,10 @@ import (
 // maxWholeComparisonBytes bounds the comparison of two versions whose differing ranges are unknown.
 const maxWholeComparisonBytes = 16 << 20
 
-// detectRedundantSave reports whether w is a private copy that has not merged, and whose save would only remove the
-// changes of its view's other handles. w then keeps its bytes, so that further writes still produce a whole version.
-// The caller holds w.mu and File.saveMu.
-func (w *workingCopy) detectRedundantSave(ctx context.Context) (isRedundant bool, err error) {
+// replaceRedundantSave moves w to the newest version, and reports true, if w is a private copy whose save would only
+// remove the changes of its view's other handles. w is then clean, as after any save. The caller holds w.mu and
+// File.saveMu.
+func (w *workingCopy) replaceRedundantSave(ctx context.Context) (isRedundant bool, err error) {
 	f := w.file
 	isPrivateUser := func(h *Handle) bool {
 		return h.copy == w && h.hasPrivateCopyLocked() && !h.sharesCopy &&
@@ -34,12 +35,12 @@ func (w *workingCopy) detectRedundantSave(ctx context.Context) (isRedundant bool
 		if err := f.Refresh(ctx); err != nil {
 			return err
 		}
-		isRedundant, err = w.isContainedInGroupVersion(ctx)
-		return err
+		newest := f.GetState()
+		if isRedundant, err = w.isContainedInGroupVersion(ctx, toVersion(newest)); !isRedundant {
+			return err
+		}
+		return w.resetKeepingRanges(ctx, newest)
 	})
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	w.missedStores.isRedundant = isRedundant
 	return isRedundant, err
 }
 
@@ -47,28 +48,10 @@ func (w *workingCopy) canOmitSaveLocked() bool {
 	return w.lockSession == 0 && !w.hasPendingTimesLocked() && !w.hasBytesToHandOffLocked()
 }
 
-// dropRedundantChanges makes the copy of h clean if its changes count as saved. It precedes the move under a new lock.
-func (h *Handle) dropRedundantChanges(ctx context.Context) error {
-	f := h.file
-	if !evaluate(f, func() bool { return h.copy != nil && h.copy.missedStores.isRedundant }) {
-		return nil
-	}
-	return h.useCopy(ctx, false, func(w *workingCopy) error {
-		if !evaluate(f, w.hasOnlyRedundantChangesLocked) {
-			return nil
-		}
-		return f.retryOnNewest(ctx, func() error { return w.resetTo(ctx, f.GetState()) })
-	})
-}
-
-func (w *workingCopy) hasOnlyRedundantChangesLocked() bool {
-	return w.missedStores.isRedundant && w.canOmitSaveLocked()
-}
-
-// isContainedInGroupVersion reports whether the newest version is that of a mapped view, and has the size and all
+// isContainedInGroupVersion reports whether newest is the version of a mapped view, and has the size and all
 // written bytes of w. The caller holds w.mu and File.saveMu.
-func (w *workingCopy) isContainedInGroupVersion(ctx context.Context) (bool, error) {
-	f, newest := w.file, toVersion(w.file.GetState())
+func (w *workingCopy) isContainedInGroupVersion(ctx context.Context, newest filedata.Version) (bool, error) {
+	f := w.file
 	if len(w.footprint.truncations) > 0 || w.footprint.isIncomplete || w.writer.GetStatus().Size != newest.Size ||
 		!evaluate(f, func() bool { return f.isMappedGroupVersionLocked(newest.ID) }) {
 		return false, nil
@@ -94,12 +77,17 @@ func (w *workingCopy) adoptIdenticalVersion(ctx context.Context) bool {
 	if isIdentical, _ := w.matchesVersion(ctx, version, ranges); !isIdentical { // An unreadable version differs.
 		return false
 	}
+	return w.resetKeepingRanges(ctx, newest) == nil
+}
+
+// resetKeepingRanges is resetTo for a base that contains the changes of w, whose ranges still count in later merges.
+func (w *workingCopy) resetKeepingRanges(ctx context.Context, base metaclient.State) error {
 	footprint, owners := w.footprint, w.rangeOwners
-	if w.resetTo(ctx, newest) != nil {
-		return false
+	if err := w.resetTo(ctx, base); err != nil {
+		return err
 	}
 	w.footprint, w.rangeOwners, footprint.hasUnsavedTruncation = footprint, owners, false
-	return true
+	return nil
 }
 
 // listDifferingRangesLocked returns the ranges in which w may differ from the newest version, if only writes on this

@@ -188,9 +188,6 @@ func (w *workingCopy) commitChanges(ctx context.Context, options filedata.SaveOp
 	if failure := evaluate(f, func() error { return w.failure }); failure != nil || !status.Dirty {
 		return failure
 	}
-	if evaluate(f, w.hasOnlyRedundantChangesLocked) {
-		return nil
-	}
 	if err := w.comparePages(ctx); err != nil {
 		return err
 	}
@@ -209,7 +206,7 @@ func (w *workingCopy) commitChanges(ctx context.Context, options filedata.SaveOp
 			if err := evaluate(f, w.checkUnsharedSaveLocked); err != nil {
 				return err
 			}
-			if isRedundant, err := w.detectRedundantSave(ctx); isRedundant || err != nil {
+			if isRedundant, err := w.replaceRedundantSave(ctx); isRedundant || err != nil {
 				return err
 			}
 			if err := w.checkMissedStores(ctx); err != nil {

@@ -143,9 +143,10 @@ func (h *Handle) isUnrelatedProcess(closer Actor) bool {
 			writer.process == 0 && writer.lockOwner == 0
 	}
 	return !evaluate(h.file, func() bool {
-		// The kernel writes back the stores of all mappings through one handle.
+		// The kernel writes back the stores of all mappings through one handle, so those of an unsavable copy may be
+		// the closer's. Its close reports their loss, and can publish nothing.
 		mapped := h.view.mapping.copy
-		return h.hasWriterLocked(mayBeCloser) ||
-			h.mappingEvidence != noKnownMapping && mapped != nil && mapped == h.copy && mapped.hasMappedStoresLocked()
+		return h.hasWriterLocked(mayBeCloser) || h.mappingEvidence != noKnownMapping && mapped != nil &&
+			mapped == h.copy && mapped.hasMappedStoresLocked() && mapped.writer.GetStatus().HasFailed
 	})
 }

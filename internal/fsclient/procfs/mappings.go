@@ -70,15 +70,15 @@ func MayBeMapped(device, inode uint64, openers []ThreadID) bool {
 	})
 }
 
-// HasWritableMapping is the second result of CountSharedMappings.
+// HasWritableMapping is the last result of CountSharedMappings.
 func HasWritableMapping(thread ThreadID, inode uint64) bool {
-	_, allowsStores := CountSharedMappings(thread, inode)
+	_, _, allowsStores := CountSharedMappings(thread, inode)
 	return allowsStores
 }
 
 // CountSharedMappings counts the mappings that HasSharedMapping finds, and reports whether one allows stores. It finds
 // none after a timeout, because thread may hold the lock of its address space until the caller replies.
-func CountSharedMappings(thread ThreadID, inode uint64) (count int, allowsStores bool) {
+func CountSharedMappings(thread ThreadID, inode uint64) (count, readOnlyCount int, allowsStores bool) {
 	const mappingScanTimeout = 2 * time.Second
 	result := make(chan []fileMapping, 1)
 	go func() { result <- listMappings(thread, inode) }()
@@ -88,11 +88,14 @@ func CountSharedMappings(thread ThreadID, inode uint64) (count int, allowsStores
 			allowsStores = allowsStores || m.isShared && m.isWritable
 			if m.isShared && !m.isContinuation {
 				count++
+				if !m.isWritable {
+					readOnlyCount++
+				}
 			}
 		}
-		return count, allowsStores
+		return count, readOnlyCount, allowsStores
 	case <-time.After(mappingScanTimeout):
-		return 0, false
+		return 0, 0, false
 	}
 }
 

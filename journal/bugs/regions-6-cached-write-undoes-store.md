@@ -1,0 +1,8 @@
+# Open: a cached write beside `mmap` calls undoes a later store (regions-6)
+
+- **Found by** an independent model that tested the fixes of mappings.
+- **Symptom:** one process sets a byte with `pwrite`, and another polls and clears it through a mapping. While others called `mmap` in a
+  loop, the byte came back 17 times in 50 s.
+- **Likely cause,** not traced: `mmap` forces the writeback of the store before the WRITE is applied.
+- **Fix:** none was tried.
+- **Test:** the intermittent expected failure `TestWritesToAMappedFile/WriteBesideMmapCallsKeepsALaterStore`.
