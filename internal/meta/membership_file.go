@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"reflect"
 	"slices"
@@ -32,7 +33,8 @@ type membership struct {
 	// UnmappedAddresses were in MetaAddresses before a map from another node, which may be outdated,
 	// replaced those. They stay until the control leader has answered a heartbeat.
 	UnmappedAddresses []string `json:"unmapped_addresses,omitempty"`
-	// NodeIDs maps those addresses to node ids. An id is 0 if such a map and the previous file disagree.
+	// NodeIDs maps those addresses to node ids. An id is 0 if such a map or the previous file lacks it,
+	// and math.MaxUint32, which matches no node, if they disagree.
 	NodeIDs map[string]uint32 `json:"node_ids,omitempty"`
 	// RaftClusterID is that of the data directory to which the remaining fields apply, or 0.
 	RaftClusterID uint64 `json:"raft_cluster_id,string,omitempty"`
@@ -123,8 +125,10 @@ func (n *Node) buildMembership() membership {
 		current.UnmappedAddresses = slices.DeleteFunc(slices.Concat(previous.MetaAddresses, previous.UnmappedAddresses),
 			func(address string) bool { return slices.Contains(current.MetaAddresses, address) })
 		for _, address := range slices.Concat(previous.MetaAddresses, previous.UnmappedAddresses) {
-			if current.NodeIDs[address] != previous.NodeIDs[address] {
+			if current.NodeIDs[address] == 0 || previous.NodeIDs[address] == 0 {
 				current.NodeIDs[address] = 0
+			} else if current.NodeIDs[address] != previous.NodeIDs[address] {
+				current.NodeIDs[address] = math.MaxUint32
 			}
 		}
 	}

@@ -95,6 +95,14 @@ func (f fixture) moveMetadataNode(index int, nodes []localcluster.Node) {
 }
 
 func TestDeclarationWaitsForASuccessorAtTheSurvivorsFormerAddress(t *testing.T) {
+	checkDeclarationWaitsForSuccessor(t, true)
+}
+
+func TestDeclarationWaitsForASuccessorAtTheSurvivorsAddress(t *testing.T) {
+	checkDeclarationWaitsForSuccessor(t, false)
+}
+
+func checkDeclarationWaitsForSuccessor(t *testing.T, movesSurvivor bool) {
 	f := startFixture(t, 3)
 	nodes, initialNodes := f.ListNodes(localcluster.RoleMeta), slices.Clone(f.Nodes)
 	require.NoError(t, f.KillNodes(nodes[:1]))
@@ -113,12 +121,15 @@ func TestDeclarationWaitsForASuccessorAtTheSurvivorsFormerAddress(t *testing.T) 
 	}
 	require.NoError(t, f.KillNodes(f.Nodes))
 	f.destroyNodes(nodes[1:])
-	f.moveMetadataNode(0, initialNodes)
+	if movesSurvivor {
+		f.moveMetadataNode(0, initialNodes)
+	}
 	f.startNodes(initialNodes)
 	f.waitUntilStatusContains("meta0 holds a group that has lost its majority")
 	result := f.RunCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address)
 	require.NotZero(t, result.ExitCode, result.Stdout)
 	require.Contains(t, result.Stderr, nodes[0].Address+" do not answer")
+	f.declareLostUntilRecovery(nodes)
 }
 
 func TestDeclarationIgnoresAJustRemovedNode(t *testing.T) {

@@ -89,11 +89,13 @@ func (c *Client) DeclareLost(ctx context.Context, nodes []string) (groups []uint
 	noWaitErr := fserr.New(fserr.Invalid,
 		"no running metadata node waits for the disks of %q; 'vulcan status' names the awaited nodes", nodes)
 	// An absent node may have replaced a survivor, which cannot know that.
-	if absent := listAbsentNodes(waits, slices.Concat(addresses, request.Addresses)); len(absent) > 0 {
+	excludedAddresses := slices.Concat(listUnambiguousAddresses(waits, addresses), request.Addresses)
+	if absent := listAbsentNodes(waits, excludedAddresses); len(absent) > 0 {
 		if !slices.ContainsFunc(waits, func(w *multiraftpb.DescribeWaitResponse) bool { return w.Description != "" }) {
 			return nil, noWaitErr
 		}
-		return nil, fserr.New(fserr.Conflict, "the metadata nodes at %s do not answer, and may hold newer commits; "+
+		return nil, fserr.New(fserr.Conflict, "the metadata nodes at %s do not answer, and may hold newer commits "+
+			"(a node that answers at such an address has another id); "+
 			"start them or, if their disks are lost or retired, add those addresses to this command",
 			strings.Join(absent, " and "))
 	}
@@ -106,6 +108,20 @@ func (c *Client) DeclareLost(ctx context.Context, nodes []string) (groups []uint
 	}
 	slices.Sort(groups)
 	return slices.Compact(groups), err
+}
+
+// listUnambiguousAddresses returns the addresses of responses, except those that a response maps to another node id.
+func listUnambiguousAddresses(responses []*multiraftpb.DescribeWaitResponse, addresses []string) (result []string) {
+	for index, address := range addresses {
+		nodeID := responses[index].NodeId
+		hasOtherID := func(peer *multiraftpb.DescribeWaitResponse) bool {
+			return peer.MemberIds[address] != 0 && peer.MemberIds[address] != nodeID
+		}
+		if nodeID == 0 || !slices.ContainsFunc(responses, hasOtherID) {
+			result = append(result, address)
+		}
+	}
+	return result
 }
 
 // listAbsentNodes returns the sorted addresses of the other members that responses name, except excludedAddresses.
