@@ -63,3 +63,27 @@ func TestPipelineReaderFailsAfterSIGPIPE(t *testing.T) {
 	_, err := io.ReadAll(newPipelineReader(t.Context(), strings.NewReader("partial")))
 	knownbug.ExpectFailure(t, "commands-1", err == nil, "put saves the partial input")
 }
+
+func TestPipelineReaderFailsAfterARealTimeSignal(t *testing.T) {
+	const realTimeSignal = syscall.Signal(40)
+	require.NoError(t, syscall.Kill(os.Getpid(), realTimeSignal))
+	_, err := io.ReadAll(newPipelineReader(t.Context(), strings.NewReader("partial")))
+	knownbug.ExpectFailure(t, "members-2", err == nil, "put saves the partial input")
+}
+
+func TestPipelineReaderUsesItsInheritedSignalDisposition(t *testing.T) {
+	if os.Getenv("VULCAN_TEST_IS_CHILD") != "" {
+		t.Logf("isFatal=%t", fatalSignalMask&(1<<(syscall.SIGUSR1-1)) != 0)
+		return
+	}
+	for script, symptom := range map[string]string{
+		`(trap '' USR1; exec "$@"); exit $?`:              "isFatal=true",
+		`trap '' USR1; (trap - USR1; exec "$@"); exit $?`: "isFatal=false",
+	} {
+		output, err := exec.CommandContext(t.Context(), "sh", "-c", script, "sh",
+			"env", "VULCAN_TEST_IS_CHILD=1", os.Args[0], "-test.v", "-test.run", t.Name()).CombinedOutput()
+		require.NoError(t, err, string(output))
+		knownbug.ExpectFailure(t, "members-2", strings.Contains(string(output), symptom),
+			"put uses its parent's disposition of SIGUSR1 in "+script)
+	}
+}
