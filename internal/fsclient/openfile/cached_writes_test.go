@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func TestPageReadIncludesRunningCachedWrites(t *testing.T) {
@@ -14,4 +16,12 @@ func TestPageReadIncludesRunningCachedWrites(t *testing.T) {
 	finishSecond(nil)
 	require.Equal(t, "b..c", string(applyWrites(pages)))
 	require.Equal(t, "....", string(h.CaptureCachedWrites(make([]byte, 5), 10)(pages)))
+}
+
+func TestShortPageReadIncludesARunningExtension(t *testing.T) {
+	h := &Handle{view: new(View)}
+	defer h.BeginCachedWrite([]byte("ab"), 2)(nil)
+	pages := string(h.CaptureCachedWrites(make([]byte, 8), 0)([]byte("..")))
+	require.Contains(t, []string{"..ab", ".."}, pages)
+	knownbug.ExpectFailure(t, "members-3", pages == "..", "the page lacks the write that extends the file")
 }
