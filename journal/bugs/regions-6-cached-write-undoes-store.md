@@ -6,3 +6,4 @@
 - **Likely cause,** not traced: `mmap` forces the writeback of the store before the WRITE is applied.
 - **Fix:** none was tried.
 - **Test:** the intermittent expected failure `TestWritesToAMappedFile/WriteBesideMmapCallsKeepsALaterStore`.
+  It has not shown the symptom in 27 runs. The original script needs busy CPUs, and then shows it about once in 2,000 writes.
