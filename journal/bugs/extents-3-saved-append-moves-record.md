@@ -6,7 +6,6 @@
 - **Cause.** The fix of clients-5 saves the first record before those calls, which moves it behind the saved one.
 - **Fix.** That fix is undone for a hole punch after appends of the same mount. It stays for extensions and for appends of other mounts,
   because the closed append was lost without it, whatever the offsets.
-- **Second fix.** [The opens of one process](redirected-output-order.md) keep their order, so it now takes two processes or a third writer.
 - **Rejected.** Letting each save first save all earlier appends. One random sequence then lost data, and each `fsync` would wait for other jobs.
 - **Test.** In `TestSizeChangesBesideOtherOpens`: `AppenderZeroesItsRecordAfterClosedAppend`, and the expected failure
   `AppenderTrimsToItsRecordAfterClosedAppend`.

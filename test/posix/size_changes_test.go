@@ -49,6 +49,7 @@ func TestSizeChangesBesideOtherOpens(t *testing.T) {
 		testAppendBesideTwoWritesPastTheEnd,
 		testWriteDoesNotRestoreTruncatedExtension,
 		testRedirectedOutputsKeepTheirOrder,
+		testAppendsAfterTwoTruncationsAreKept,
 	)
 }
 
@@ -58,9 +59,6 @@ func openWithUnsavedAppend(t *testing.T, path string) *os.File {
 	writeString(t, appender, "row;")
 	return appender
 }
-
-// keepAppendsUnsaved opens an idle writer, beside which the test's appenders act like those of unrelated processes.
-func keepAppendsUnsaved(t *testing.T, path string) { openFile(t, path, os.O_WRONLY) }
 
 // storeFirstByte changes the first byte of file to "H" through a mapping, and closes file.
 func storeFirstByte(t *testing.T, file *os.File) {
@@ -272,7 +270,6 @@ func testUpdateByAnAppenderKeepsClosedAppend(t *testing.T, f fixture) {
 		a, b := f.getPaths(strconv.Itoa(len(expected)))
 		for _, otherPath := range []string{a, b} {
 			saveFile(t, a, "head;")
-			keepAppendsUnsaved(t, a)
 			updater, other := openWithUnsavedAppend(t, a), openFile(t, otherPath, os.O_WRONLY|os.O_APPEND)
 			writeString(t, other, "other;")
 			require.NoError(t, other.Close())
@@ -442,7 +439,6 @@ func testWriteAfterAnotherTruncationKeepsTrailingHole(t *testing.T, f fixture) {
 // openWithMissedAppend returns an appender of path whose unsaved "first;" at offset 5 precedes a saved "row;".
 func openWithMissedAppend(t *testing.T, path string) *os.File {
 	saveFile(t, path, "head;")
-	keepAppendsUnsaved(t, path)
 	appender := openFile(t, path, os.O_WRONLY|os.O_APPEND)
 	writeString(t, appender, "first;")
 	require.NoError(t, openWithUnsavedAppend(t, path).Close())
@@ -542,5 +538,21 @@ func testRedirectedOutputsKeepTheirOrder(t *testing.T, f fixture) {
 	a, b := f.getPaths("log")
 	const script = `python3 -c 'import os; [os.write(1 + i % 2, b"%d;" % i) for i in range(5)]' >> "$0" 2>> "$0"`
 	require.NoError(t, exec.CommandContext(t.Context(), "sh", "-c", script, a).Run())
-	require.Equal(t, "0;1;2;3;4;", loadFile(t, b))
+	expectOutcome(t, "redirected-output-order", "0;1;2;3;4;", "0;2;4;1;3;", loadFile(t, b))
+}
+
+func testAppendsAfterTwoTruncationsAreKept(t *testing.T, f fixture) {
+	const flags = os.O_WRONLY | os.O_APPEND
+	a, b := f.getPaths("file")
+	saveFile(t, a, "old")
+	first, second, third := openFile(t, a, flags), openFile(t, a, flags), openFile(t, a, flags)
+	require.NoError(t, first.Truncate(0))
+	require.NoError(t, second.Truncate(0))
+	writeString(t, second, "1\n")
+	writeString(t, first, "2\n")
+	writeString(t, third, "3\n")
+	for _, appender := range []*os.File{second, first, third} {
+		require.NoError(t, appender.Close())
+	}
+	require.Equal(t, "1\n2\n3\n", loadFile(t, b))
 }

@@ -24,12 +24,10 @@ func (f *File) saveOtherAppends(ctx context.Context, h *Handle) {
 
 // saveBeforeEdit saves the changes of size that must precede c. It reports whether c would leave a hole that the
 // appends of other opens must fill.
-func (h *Handle) saveBeforeEdit(ctx context.Context, c change) (bool, error) {
+func (h *Handle) saveBeforeEdit(ctx context.Context, c change) bool {
 	f := h.file
 	if c.holeEnd > 0 && c.holeEnd > h.GetSize() {
-		if err := h.saveAppendsBeforeUpdate(ctx); err != nil {
-			return false, err
-		}
+		h.saveAppendsBeforeUpdate(ctx)
 	}
 	// The appends of other opens may occupy the range that would become a hole. They are saved first only if the
 	// working copy can take them over, because its save would otherwise replace them.
@@ -37,31 +35,15 @@ func (h *Handle) saveBeforeEdit(ctx context.Context, c change) (bool, error) {
 	if createsHole {
 		f.saveOtherAppends(ctx, h)
 	}
-	return createsHole, nil
+	return createsHole
 }
 
 // saveAppendsBeforeUpdate saves the mount's appends if h has only appends. It precedes a change that removes no
 // append, but after which the save of h would replace those of others.
-func (h *Handle) saveAppendsBeforeUpdate(ctx context.Context) error {
-	f := h.file
-	f.mu.Lock()
-	hasOnlyAppends, isSavedBySibling := h.copy != nil && h.copy.hasOnlyAppendsLocked(), h.copy.isSavedBySiblingLocked()
-	f.mu.Unlock()
-	if hasOnlyAppends || isSavedBySibling {
-		f.saveOtherAppends(ctx, nil)
+func (h *Handle) saveAppendsBeforeUpdate(ctx context.Context) {
+	if evaluate(h.file, func() bool { return h.copy != nil && h.copy.hasOnlyAppendsLocked() }) {
+		h.file.saveOtherAppends(ctx, nil)
 	}
-	if !isSavedBySibling {
-		return nil
-	}
-	// A save of its appends at this point would have moved the copy to the newest version too.
-	return h.useCopy(ctx, false, func(w *workingCopy) error {
-		return f.retryDuringOutage(ctx, func() error { return w.rebaseOntoNewest(ctx, true) })
-	})
-}
-
-// isSavedBySiblingLocked reports whether w, which may be nil, is clean because of followAppendsOfSiblings.
-func (w *workingCopy) isSavedBySiblingLocked() bool {
-	return w != nil && !w.status.Dirty && w.savedID != 0 && w.savedID == w.siblingSavedID
 }
 
 // saveAppendsBeforeOpen saves the appends that the new writable handle h may read. Otherwise it saves those of the
@@ -84,42 +66,6 @@ func (h *Handle) saveAppendsBeforeOpen(ctx context.Context) {
 			return w.hasOnlyAppendsLocked() && slices.ContainsFunc(ancestry[1:], w.wasWrittenByLocked)
 		})
 	}
-}
-
-// followAppendsOfSiblings precedes an append through h. It saves the appends of the other opens by the same process,
-// as in "command >> log 2>> log". Doing so for all opens would cost independent appenders a commit per write.
-func (h *Handle) followAppendsOfSiblings(ctx context.Context) error {
-	f := h.file
-	isSiblingLocked := func(w *workingCopy) bool {
-		if w.status.Base.ID < f.savedID && !w.hasMissedOnlyAppendsLocked() {
-			return false // Its appends would move behind a later change on this mount.
-		}
-		for writer := range w.writers {
-			if writer.handle.openerProcess == h.openerProcess {
-				return w.hasOnlyWholeAppendsLocked() && h.copy != nil && !h.copy.status.HasPositionalChange
-			}
-		}
-		return false
-	}
-	siblings := f.listOtherCopies(h, isSiblingLocked)
-	// The save of a writer without O_APPEND may replace saved appends, whereas unsaved ones would follow it.
-	mayReplace := func(other *Handle) bool { return other.IsWritable() && other.flags&syscall.O_APPEND == 0 }
-	if h.openerProcess == 0 || len(siblings) == 0 ||
-		evaluate(f, func() bool { return slices.ContainsFunc(f.handles, mayReplace) }) {
-		return nil
-	}
-	f.saveCompletedCallsOfOthers(ctx, h, isSiblingLocked)
-	f.mu.Lock()
-	for _, w := range siblings {
-		w.siblingSavedID = w.savedID
-	}
-	f.mu.Unlock()
-	if !h.usesDirectIO {
-		return nil
-	}
-	return h.useCopy(ctx, false, func(w *workingCopy) error {
-		return f.retryDuringOutage(ctx, func() error { return w.catchUpAppends(ctx) })
-	})
 }
 
 // saveAppendsForReading saves the mount's appends, and gives them to the mapped copy of v if that was current.

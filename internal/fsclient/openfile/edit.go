@@ -68,9 +68,6 @@ func (h *Handle) Append(ctx context.Context, actor Actor, data []byte) error {
 
 func (h *Handle) appendBytes(ctx context.Context, actor Actor, data []byte, expectsMoreParts bool) error {
 	h.file.saveResizesBeforeAppend(ctx, h)
-	if err := h.followAppendsOfSiblings(ctx); err != nil {
-		return err
-	}
 	// It may wait for another append, so it precedes File.appendMu.
 	if err := h.orderLockedEdit(ctx, actor.Thread); err != nil {
 		return err
@@ -114,9 +111,7 @@ func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) 
 			defer h.file.punchMu.unlock()
 		}
 		if !evaluate(h.file, canMergeLocked) {
-			if err := h.saveAppendsBeforeUpdate(ctx); err != nil {
-				return err
-			}
+			h.saveAppendsBeforeUpdate(ctx)
 		}
 	}
 	if !request.KeepsSize {
@@ -185,11 +180,8 @@ func (h *Handle) edit(ctx context.Context, c change, apply func(*workingCopy) er
 			return err
 		}
 	}
-	createsHole, err := h.saveBeforeEdit(ctx, c)
-	if err != nil {
-		return err
-	}
-	err = h.useCopy(ctx, c.isWriteback, func(w *workingCopy) error {
+	createsHole := h.saveBeforeEdit(ctx, c)
+	err := h.useCopy(ctx, c.isWriteback, func(w *workingCopy) error {
 		if c.isAppend {
 			if err := w.checkRunningAppend(c.actor.Thread); err != nil {
 				return err

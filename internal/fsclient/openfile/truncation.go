@@ -72,9 +72,7 @@ func (f *File) commitTruncation(
 func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 	f := h.file
 	if size > h.GetSize() {
-		if err := h.saveAppendsBeforeUpdate(ctx); err != nil {
-			return err
-		}
+		h.saveAppendsBeforeUpdate(ctx)
 	}
 	f.saveOtherAppends(ctx, h)
 	return h.edit(ctx, change{actor: actor, offset: size, blocksPages: true}, func(w *workingCopy) error {

@@ -44,8 +44,6 @@ type workingCopy struct {
 	// resizeSequence was File.editSequence after the last edit other than an append or a writeback.
 	resizeState    metaclient.State
 	resizeSequence uint64
-	// siblingSavedID was savedID after the last save by followAppendsOfSiblings.
-	siblingSavedID uint64
 	// savedID is the last version that the copy has saved, or 0.
 	savedID  uint64
 	writers  writerSet
