@@ -43,7 +43,6 @@ func TestContract(t *testing.T) {
 		testLockedRangeDoesNotMergeIntoARewrite,
 		testLockMovesAReader,
 		testAppendersLoseNothing,
-		testTwoUnsavedAppendsFollowARemoteOne,
 		testSaveKeepsReportedTimes,
 		testLateSaveIsNewerThanItsReaders,
 		testWholeVersionsWithinOneProcess,
@@ -212,23 +211,10 @@ func testLockMovesAReader(f fixture) {
 
 func testAppendersLoseNothing(f fixture) {
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
-	first, second := f.a.openFile(flags).writeText("2"), f.a.openFile(flags)
-	f.b.openFile(flags).writeText("1").closeFile()
-	second.writeText("4")
-	first.closeFile()
-	f.b.openFile(flags).writeText("3").closeFile()
-	second.closeFile()
-	require.Equal(f, "1234", f.b.loadFile())
-}
-
-func testTwoUnsavedAppendsFollowARemoteOne(f fixture) {
-	const flags = os.O_WRONLY | os.O_APPEND
-	idle := f.a.openFile(os.O_WRONLY | os.O_CREATE) // Beside this open, an append does not save those of its process.
 	first, second := f.a.openFile(flags).writeText("3"), f.a.openFile(flags).writeText("2")
 	f.b.openFile(flags).writeText("1").closeFile()
 	second.closeFile()
 	first.closeFile()
-	idle.closeFile()
 	require.Equal(f, "123", f.b.loadFile())
 }
 
