@@ -6,4 +6,5 @@
 - **Cause:** `openfile/redundant_save.go` moves a copy to the version that has its bytes, so both opens share the mapped copy.
 - **Why this regression stays:** up to that `fsync`, the requests are those of workers that go on to map their own regions. Without both
   moves, those silently lost 76 of 360 regions.
+- **Also (headers-1):** that move can happen between two reads, which then mix versions. It also exposes the open to saves-12.
 - **Test:** the expected failure `TestMappedWorkers/WritersStayIndependentAfterIdenticalSaves`.

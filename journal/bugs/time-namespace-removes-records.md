@@ -4,5 +4,5 @@
 - **Symptom:** a killed job's lock ended before its save on another mount of the machine.
 - **Cause:** `/proc` adds the reader's boottime offset to each start time, so the starting mount took all other mounts for exited ones.
 - **Fix:** an offset other than 0 is part of the records' prefix.
-- **Cost:** none.
+- **Remains:** [loggers-5](loggers-5-records-across-boottime-offsets.md).
 - **Test:** `TestMountWithABootTimeOffsetKeepsTheSaveRecordsOfOthers`.

@@ -3,4 +3,6 @@
 - **Found by** an independent model that tested the fix of extents-6, which caused it. No release has it.
 - **Cause.** The punch held the mutex of appends while it waited for the rest of an append. After the timeout it saved half a record.
 - **Fix.** Punches have their own mutex.
+- **Open, without a test.** Without an open reader there is no delay, but another mount's append split a record in 2 of 3 runs, also before
+  the fix of extents-6. The cause is unknown.
 - **Test.** `TestHolePunchDoesNotBlockALargeAppend`.

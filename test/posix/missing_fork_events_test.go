@@ -43,9 +43,9 @@ func TestOrphansWithoutForkEvents(t *testing.T) {
 		"an unrelated process with a new Unix session is fenced")
 }
 
-func TestMountWithABootTimeOffsetKeepsTheSaveRecordsOfOthers(t *testing.T) {
-	requireRoot(t)
-	f := newFixture(t, startCluster(t))
+// lockAfterKilledJob kills a job that holds a lock on f.b and has unsaved bytes on f.a, during a storage pause. It
+// calls afterKill, and returns the result of an attempt to take that lock.
+func lockAfterKilledJob(t *testing.T, f fixture, afterKill func()) error {
 	job := startSteppedProgram(t, f.a, `
 fcntl.lockf(os.open(sys.argv[1], os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
 os.write(os.open("output", os.O_WRONLY | os.O_CREAT), os.urandom(100000))
@@ -56,6 +56,32 @@ signal.pause()`, f.b+"/lock")
 	defer f.pauseStorageNodes(t)()
 	require.NoError(t, job.command.Process.Kill())
 	waitUntil(t, "the job has exited", job.hasExited)
-	startClusterWithoutForkEvents(t)
-	require.ErrorIs(t, setRangeLock(lock, unix.F_SETLK, unix.F_WRLCK, 0, 1), unix.EAGAIN)
+	afterKill()
+	return setRangeLock(lock, unix.F_SETLK, unix.F_WRLCK, 0, 1)
+}
+
+func TestMountWithABootTimeOffsetKeepsTheSaveRecordsOfOthers(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	require.ErrorIs(t, lockAfterKilledJob(t, f, func() { startClusterWithoutForkEvents(t) }), unix.EAGAIN)
+}
+
+func TestLockEndsAfterASaveOnAMountWithAnotherBootTimeOffset(t *testing.T) {
+	requireRoot(t)
+	cluster := testcluster.Create(t, localcluster.Spec{
+		Meta: localcluster.Tier{Count: 1}, Storage: localcluster.Tier{Count: 3}, Mount: localcluster.Tier{Count: 2},
+	})
+	getPreviousPrefix, shiftedMount := cluster.GetCommandPrefix, cluster.ListNodes(localcluster.RoleMount)[0]
+	cluster.GetCommandPrefix = func(node localcluster.Node) []string {
+		if node.Name != shiftedMount.Name {
+			return getPreviousPrefix(node)
+		}
+		return append(getPreviousPrefix(node), "unshare", "--time", "--boottime", "1000")
+	}
+	cluster.StartStoppedNodes()
+	err := lockAfterKilledJob(t, newFixture(t, cluster), func() { time.Sleep(time.Second) })
+	if err != nil {
+		require.ErrorIs(t, err, unix.EAGAIN)
+	}
+	knownbug.ExpectFailure(t, "loggers-5", err == nil, "the lock of a killed job ends before its save")
 }
