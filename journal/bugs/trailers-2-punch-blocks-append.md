@@ -4,5 +4,6 @@
 - **Cause.** The punch held the mutex of appends while it waited for the rest of an append. After the timeout it saved half a record.
 - **Fix.** Punches have their own mutex.
 - **Open, without a test.** Without an open reader there is no delay, but another mount's append split a record in 2 of 3 runs, also before
-  the fix of extents-6. The cause is unknown.
+  the fix of extents-6. With a reader and records of 2.5 MB, 2 of 4 runs lost records without an error, as did 3 of 3 before that fix.
+  Without punches, 0 of 3 did. The causes are unknown.
 - **Test.** `TestHolePunchDoesNotBlockALargeAppend`.
