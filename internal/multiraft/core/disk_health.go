@@ -91,6 +91,10 @@ func (r *replica) updateFullness() {
 	}
 	slices.Sort(levels)
 	r.leadership.fullness = levels[min(countVoters(r.configuration)/2, len(levels)-1)]
+	// Followers exchange no messages, so a new leader may not have heard from a running voter yet.
+	if len(levels) < countVoters(r.configuration) && r.node.tickCount-r.leadership.startTick < discoveryIntervalTicks {
+		r.leadership.fullness = min(r.leadership.fullness, r.node.fullness)
+	}
 }
 
 // transferFromStalledNode starts a transfer to the working voter with the longest log.
