@@ -13,8 +13,10 @@ const (
 	Format3 Format = 3
 	// Format4 is the format of release 0.5.0.
 	Format4 Format = 4
+	// Format5 is the format of release 0.6.0.
+	Format5 Format = 5
 	// NewestFormat is the highest format that this build supports.
-	NewestFormat = Format4
+	NewestFormat = Format5
 )
 
 // DecodeFormat converts a protobuf field that is absent in Format1.
