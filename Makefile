@@ -3,9 +3,9 @@ MODULE := github.com/vulcan-fs/vulcan
 GOLANGCI_LINT_VERSION := v2.15.0
 TOOLS := $(shell go env GOPATH)/bin/vulcan-tools
 GOLANGCI_LINT := $(TOOLS)/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
-SHELL_SCRIPTS := .ci/run packaging/build-packages packaging/mount.vulcan $(wildcard scripts/*)
+SHELL_SCRIPTS := .ci/run packaging/build-packages packaging/mount.vulcan $(shell find scripts -type f)
 
-.PHONY: build install test test-dependencies test-unit test-simulation test-cluster lint deb rpm proto
+.PHONY: build install test test-dependencies test-unit test-simulation test-cluster test-kernels test-kernels-all lint deb rpm proto
 
 # Without cgo the binary is static, so it runs whatever C library a system has.
 build:
@@ -30,6 +30,13 @@ test-simulation:
 
 test-cluster:
 	scripts/run-cluster-tests
+
+# Emulation takes about a minute per test, so this runs those whose results depend most on the kernel.
+test-kernels:
+	scripts/run-kernel-tests "^($$(grep -v '^#' test/kernel-tests.txt | paste -s -d '|'))$$"
+
+test-kernels-all:
+	scripts/run-kernel-tests '^Test'
 
 lint: $(GOLANGCI_LINT)
 	go vet $(PACKAGES)

@@ -23,6 +23,13 @@ import (
 // runIDVariable has the same value in all test processes that scripts/run-cluster-tests starts in one run.
 const runIDVariable = "VULCAN_TEST_RUN_ID"
 
+// executableVariable names the result of an earlier BuildVulcan, which then runs every node. An emulated guest is too
+// slow for the compiler and for the race detector.
+const executableVariable = "VULCAN_TEST_EXECUTABLE"
+
+// BuildVulcan is BuildExecutable outside a test.
+func BuildVulcan() (string, error) { return buildOnce() }
+
 // BuildExecutable returns the path of a vulcan binary built from this checkout,
 // with an adjustable wall clock, and with the race detector if the test has it.
 func BuildExecutable(t testing.TB) string {
@@ -45,6 +52,9 @@ var buildFaultHarnessOnce = sync.OnceValues(func() (string, error) {
 })
 
 var buildOnce = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(executableVariable); path != "" {
+		return path, nil
+	}
 	buildInfo, _ := debug.ReadBuildInfo()
 	hasRaceDetector := slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	raceFlag := fmt.Sprintf("-race=%t", hasRaceDetector)
@@ -56,6 +66,9 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 
 // buildRaceMountOnce omits the clock overlay, so that it reuses the packages that the unit tests have compiled.
 var buildRaceMountOnce = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(executableVariable); path != "" {
+		return path, nil
+	}
 	return buildVariant("test-race-mount", "vulcan", func(string) ([]string, error) { return []string{"-race"}, nil })
 })
 
