@@ -37,7 +37,9 @@ type GCCycle struct {
 	// An operator asked for the cycle, so busy storage nodes compact fully too.
 	IsRequested bool `protobuf:"varint,6,opt,name=is_requested,json=isRequested,proto3" json:"is_requested,omitempty"`
 	// The version of the cluster map when the cycle began.
-	MapVersion    uint64 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// From format 5: a shard marked before it had reclaimed all that was due.
+	HasBacklog    bool `protobuf:"varint,8,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *GCCycle) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *GCCycle) GetHasBacklog() bool {
+	if x != nil {
+		return x.HasBacklog
+	}
+	return false
 }
 
 // ShardMarks locates the marks of one shard in one cycle.
@@ -439,7 +448,7 @@ var File_controlpb_gc_proto protoreflect.FileDescriptor
 
 const file_controlpb_gc_proto_rawDesc = "" +
 	"\n" +
-	"\x12controlpb/gc.proto\x12\x0evulcan.control\"\x99\x02\n" +
+	"\x12controlpb/gc.proto\x12\x0evulcan.control\"\xba\x02\n" +
 	"\aGCCycle\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x122\n" +
@@ -448,7 +457,9 @@ const file_controlpb_gc_proto_rawDesc = "" +
 	"\x14duration_nanoseconds\x18\x05 \x01(\x03R\x13durationNanoseconds\x12!\n" +
 	"\fis_requested\x18\x06 \x01(\bR\visRequested\x12\x1f\n" +
 	"\vmap_version\x18\a \x01(\x04R\n" +
-	"mapVersion\"\x9f\x01\n" +
+	"mapVersion\x12\x1f\n" +
+	"\vhas_backlog\x18\b \x01(\bR\n" +
+	"hasBacklog\"\x9f\x01\n" +
 	"\n" +
 	"ShardMarks\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x18\n" +

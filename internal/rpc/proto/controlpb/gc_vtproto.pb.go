@@ -31,6 +31,7 @@ func (m *GCCycle) CloneVT() *GCCycle {
 	r.DurationNanoseconds = m.DurationNanoseconds
 	r.IsRequested = m.IsRequested
 	r.MapVersion = m.MapVersion
+	r.HasBacklog = m.HasBacklog
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardMarks, len(rhs))
 		for k, v := range rhs {
@@ -187,6 +188,9 @@ func (this *GCCycle) EqualVT(that *GCCycle) bool {
 		return false
 	}
 	if this.MapVersion != that.MapVersion {
+		return false
+	}
+	if this.HasBacklog != that.HasBacklog {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -359,6 +363,16 @@ func (m *GCCycle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasBacklog {
+		i--
+		if m.HasBacklog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -707,6 +721,9 @@ func (m *GCCycle) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
+	if m.HasBacklog {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -991,6 +1008,26 @@ func (m *GCCycle) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

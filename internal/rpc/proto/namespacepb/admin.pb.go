@@ -402,9 +402,12 @@ type ReclaimRequest struct {
 	// Format 2: advances the shard's retention clock.
 	Uptime *LeaderUptime `protobuf:"bytes,3,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	// Format 2: if set, the call does only this.
-	Trim          *HistoryTrim `protobuf:"bytes,4,opt,name=trim,proto3" json:"trim,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Trim *HistoryTrim `protobuf:"bytes,4,opt,name=trim,proto3" json:"trim,omitempty"`
+	// Format 5: the log_index of the previous response, if that had `more`. The call then reclaims more than the
+	// entries since that one can have retired.
+	PreviousLogIndex uint64 `protobuf:"varint,5,opt,name=previous_log_index,json=previousLogIndex,proto3" json:"previous_log_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReclaimRequest) Reset() {
@@ -465,12 +468,20 @@ func (x *ReclaimRequest) GetTrim() *HistoryTrim {
 	return nil
 }
 
+func (x *ReclaimRequest) GetPreviousLogIndex() uint64 {
+	if x != nil {
+		return x.PreviousLogIndex
+	}
+	return 0
+}
+
 type ReclaimResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ReclaimedCount uint64                 `protobuf:"varint,1,opt,name=reclaimed_count,json=reclaimedCount,proto3" json:"reclaimed_count,omitempty"`
 	More           bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// The state of the project after a trim.
 	History       *ProjectHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	LogIndex      uint64          `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +535,13 @@ func (x *ReclaimResponse) GetHistory() *ProjectHistory {
 		return x.History
 	}
 	return nil
+}
+
+func (x *ReclaimResponse) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
 }
 
 // ScanInodes pages through every inode of a shard, unlinked ones included.
@@ -903,9 +921,11 @@ type Quota struct {
 	ReservedBytes int64 `protobuf:"varint,5,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	// The limit of a project whose directory is removed but can still be restored.
 	// Only the shard of the root directory has it.
-	FormerLimit   *Usage `protobuf:"bytes,15,opt,name=former_limit,json=formerLimit,proto3" json:"former_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerLimit *Usage `protobuf:"bytes,15,opt,name=former_limit,json=formerLimit,proto3" json:"former_limit,omitempty"`
+	// From format 5: the part of remote_usage.bytes that is on shards which do not answer.
+	UnavailableBytes int64 `protobuf:"varint,16,opt,name=unavailable_bytes,json=unavailableBytes,proto3" json:"unavailable_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Quota) Reset() {
@@ -978,6 +998,13 @@ func (x *Quota) GetFormerLimit() *Usage {
 		return x.FormerLimit
 	}
 	return nil
+}
+
+func (x *Quota) GetUnavailableBytes() int64 {
+	if x != nil {
+		return x.UnavailableBytes
+	}
+	return 0
 }
 
 // SetQuota stores a quota on one shard. Administrators send it to the shard of
@@ -1251,16 +1278,18 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"\vkeeps_locks\x18\x04 \x01(\bR\n" +
 	"keepsLocks\";\n" +
 	"\x13EndSessionsResponse\x12$\n" +
-	"\x0ehas_kept_locks\x18\x01 \x01(\bR\fhasKeptLocks\"\xb4\x01\n" +
+	"\x0ehas_kept_locks\x18\x01 \x01(\bR\fhasKeptLocks\"\xe2\x01\n" +
 	"\x0eReclaimRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x126\n" +
 	"\x06uptime\x18\x03 \x01(\v2\x1e.vulcan.namespace.LeaderUptimeR\x06uptime\x121\n" +
-	"\x04trim\x18\x04 \x01(\v2\x1d.vulcan.namespace.HistoryTrimR\x04trim\"\x8a\x01\n" +
+	"\x04trim\x18\x04 \x01(\v2\x1d.vulcan.namespace.HistoryTrimR\x04trim\x12,\n" +
+	"\x12previous_log_index\x18\x05 \x01(\x04R\x10previousLogIndex\"\xa7\x01\n" +
 	"\x0fReclaimResponse\x12'\n" +
 	"\x0freclaimed_count\x18\x01 \x01(\x04R\x0ereclaimedCount\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12:\n" +
-	"\ahistory\x18\x03 \x01(\v2 .vulcan.namespace.ProjectHistoryR\ahistory\"A\n" +
+	"\ahistory\x18\x03 \x01(\v2 .vulcan.namespace.ProjectHistoryR\ahistory\x12\x1b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"A\n" +
 	"\x11ScanInodesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xec\x01\n" +
@@ -1286,7 +1315,7 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"has_intent\x18\x04 \x01(\bR\thasIntent\"g\n" +
 	"\x13ScanEntriesResponse\x128\n" +
 	"\aentries\x18\x01 \x03(\v2\x1e.vulcan.namespace.ScannedEntryR\aentries\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xa9\x02\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xd6\x02\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\x04R\aproject\x12-\n" +
 	"\x05limit\x18\x02 \x01(\v2\x17.vulcan.namespace.UsageR\x05limit\x12:\n" +
@@ -1294,7 +1323,8 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"\vlocal_usage\x18\x04 \x01(\v2\x17.vulcan.namespace.UsageR\n" +
 	"localUsage\x12%\n" +
 	"\x0ereserved_bytes\x18\x05 \x01(\x03R\rreservedBytes\x12:\n" +
-	"\fformer_limit\x18\x0f \x01(\v2\x17.vulcan.namespace.UsageR\vformerLimit\"\xbb\x02\n" +
+	"\fformer_limit\x18\x0f \x01(\v2\x17.vulcan.namespace.UsageR\vformerLimit\x12+\n" +
+	"\x11unavailable_bytes\x18\x10 \x01(\x03R\x10unavailableBytes\"\xbb\x02\n" +
 	"\x0fSetQuotaRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
 	"\x05quota\x18\x02 \x01(\v2\x17.vulcan.namespace.QuotaR\x05quota\x12*\n" +

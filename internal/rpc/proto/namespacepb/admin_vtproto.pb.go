@@ -145,6 +145,7 @@ func (m *ReclaimRequest) CloneVT() *ReclaimRequest {
 	r.RetentionNs = m.RetentionNs
 	r.Uptime = m.Uptime.CloneVT()
 	r.Trim = m.Trim.CloneVT()
+	r.PreviousLogIndex = m.PreviousLogIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -164,6 +165,7 @@ func (m *ReclaimResponse) CloneVT() *ReclaimResponse {
 	r.ReclaimedCount = m.ReclaimedCount
 	r.More = m.More
 	r.History = m.History.CloneVT()
+	r.LogIndex = m.LogIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -331,6 +333,7 @@ func (m *Quota) CloneVT() *Quota {
 	r.LocalUsage = m.LocalUsage.CloneVT()
 	r.ReservedBytes = m.ReservedBytes
 	r.FormerLimit = m.FormerLimit.CloneVT()
+	r.UnavailableBytes = m.UnavailableBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -594,6 +597,9 @@ func (this *ReclaimRequest) EqualVT(that *ReclaimRequest) bool {
 	if !this.Trim.EqualVT(that.Trim) {
 		return false
 	}
+	if this.PreviousLogIndex != that.PreviousLogIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -617,6 +623,9 @@ func (this *ReclaimResponse) EqualVT(that *ReclaimResponse) bool {
 		return false
 	}
 	if !this.History.EqualVT(that.History) {
+		return false
+	}
+	if this.LogIndex != that.LogIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -826,6 +835,9 @@ func (this *Quota) EqualVT(that *Quota) bool {
 		return false
 	}
 	if !this.FormerLimit.EqualVT(that.FormerLimit) {
+		return false
+	}
+	if this.UnavailableBytes != that.UnavailableBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1292,6 +1304,11 @@ func (m *ReclaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousLogIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousLogIndex))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Trim != nil {
 		size, err := m.Trim.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1354,6 +1371,11 @@ func (m *ReclaimResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogIndex))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.History != nil {
 		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
@@ -1749,6 +1771,13 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnavailableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnavailableBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.FormerLimit != nil {
 		size, err := m.FormerLimit.MarshalToSizedBufferVT(dAtA[:i])
@@ -2167,6 +2196,9 @@ func (m *ReclaimRequest) SizeVT() (n int) {
 		l = m.Trim.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PreviousLogIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousLogIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2186,6 +2218,9 @@ func (m *ReclaimResponse) SizeVT() (n int) {
 	if m.History != nil {
 		l = m.History.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LogIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2342,6 +2377,9 @@ func (m *Quota) SizeVT() (n int) {
 	if m.FormerLimit != nil {
 		l = m.FormerLimit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnavailableBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnavailableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3254,6 +3292,25 @@ func (m *ReclaimRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousLogIndex", wireType)
+			}
+			m.PreviousLogIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousLogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3380,6 +3437,25 @@ func (m *ReclaimResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogIndex", wireType)
+			}
+			m.LogIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4385,6 +4461,25 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableBytes", wireType)
+			}
+			m.UnavailableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnavailableBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

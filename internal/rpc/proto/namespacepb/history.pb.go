@@ -273,8 +273,11 @@ type ListNameSpansRequest struct {
 	Caller *Caller `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
 	// As in ReadDirectoryRequest.
 	IsPartitionRead bool `protobuf:"varint,50,opt,name=is_partition_read,json=isPartitionRead,proto3" json:"is_partition_read,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From format 5, unless 0: the instant that the caller reconstructs. If it is in the past, no change that the
+	// response lacks is ever dated at or before it.
+	TimeNs        int64 `protobuf:"fixed64,5,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListNameSpansRequest) Reset() {
@@ -342,6 +345,13 @@ func (x *ListNameSpansRequest) GetIsPartitionRead() bool {
 	return false
 }
 
+func (x *ListNameSpansRequest) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
 type ListNameSpansResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spans []*NameSpan            `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
@@ -350,9 +360,12 @@ type ListNameSpansResponse struct {
 	// No span that ended after this instant had been reclaimed when the page was read.
 	CompleteSinceNs int64 `protobuf:"fixed64,3,opt,name=complete_since_ns,json=completeSinceNs,proto3" json:"complete_since_ns,omitempty"`
 	// When the shard left format 1, which recorded no renames, appends or start times.
-	UpgradedNs    int64 `protobuf:"fixed64,4,opt,name=upgraded_ns,json=upgradedNs,proto3" json:"upgraded_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UpgradedNs int64 `protobuf:"fixed64,4,opt,name=upgraded_ns,json=upgradedNs,proto3" json:"upgraded_ns,omitempty"`
+	// If not 0, the cluster time has stepped back from this instant to one before the request's time_ns. The changes
+	// that were made at time_ns are then dated after this instant.
+	RepeatedUntilNs int64 `protobuf:"fixed64,5,opt,name=repeated_until_ns,json=repeatedUntilNs,proto3" json:"repeated_until_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListNameSpansResponse) Reset() {
@@ -409,6 +422,13 @@ func (x *ListNameSpansResponse) GetCompleteSinceNs() int64 {
 func (x *ListNameSpansResponse) GetUpgradedNs() int64 {
 	if x != nil {
 		return x.UpgradedNs
+	}
+	return 0
+}
+
+func (x *ListNameSpansResponse) GetRepeatedUntilNs() int64 {
+	if x != nil {
+		return x.RepeatedUntilNs
 	}
 	return 0
 }
@@ -1065,19 +1085,21 @@ const file_namespacepb_history_proto_rawDesc = "" +
 	"\bstart_ns\x18\x04 \x01(\x10R\astartNs\x120\n" +
 	"\x05cause\x18\x05 \x01(\x0e2\x1a.vulcan.namespace.EndCauseR\x05cause\x123\n" +
 	"\aremover\x18\x06 \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\x12)\n" +
-	"\x10source_directory\x18\a \x01(\x04R\x0fsourceDirectory\"\xbe\x01\n" +
+	"\x10source_directory\x18\a \x01(\x04R\x0fsourceDirectory\"\xd7\x01\n" +
 	"\x14ListNameSpansRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x120\n" +
 	"\x06caller\x18\x04 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x12*\n" +
-	"\x11is_partition_read\x182 \x01(\bR\x0fisPartitionRead\"\xae\x01\n" +
+	"\x11is_partition_read\x182 \x01(\bR\x0fisPartitionRead\x12\x17\n" +
+	"\atime_ns\x18\x05 \x01(\x10R\x06timeNs\"\xda\x01\n" +
 	"\x15ListNameSpansResponse\x120\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1a.vulcan.namespace.NameSpanR\x05spans\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12*\n" +
 	"\x11complete_since_ns\x18\x03 \x01(\x10R\x0fcompleteSinceNs\x12\x1f\n" +
 	"\vupgraded_ns\x18\x04 \x01(\x10R\n" +
-	"upgradedNs\"\x91\x01\n" +
+	"upgradedNs\x12*\n" +
+	"\x11repeated_until_ns\x18\x05 \x01(\x10R\x0frepeatedUntilNs\"\x91\x01\n" +
 	"\x13GetPastInodeRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12*\n" +

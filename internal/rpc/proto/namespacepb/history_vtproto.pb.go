@@ -76,6 +76,7 @@ func (m *ListNameSpansRequest) CloneVT() *ListNameSpansRequest {
 	r.Directory = m.Directory
 	r.Caller = m.Caller.CloneVT()
 	r.IsPartitionRead = m.IsPartitionRead
+	r.TimeNs = m.TimeNs
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -104,6 +105,7 @@ func (m *ListNameSpansResponse) CloneVT() *ListNameSpansResponse {
 	r := new(ListNameSpansResponse)
 	r.CompleteSinceNs = m.CompleteSinceNs
 	r.UpgradedNs = m.UpgradedNs
+	r.RepeatedUntilNs = m.RepeatedUntilNs
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*NameSpan, len(rhs))
 		for k, v := range rhs {
@@ -427,6 +429,9 @@ func (this *ListNameSpansRequest) EqualVT(that *ListNameSpansRequest) bool {
 	if !this.Caller.EqualVT(that.Caller) {
 		return false
 	}
+	if this.TimeNs != that.TimeNs {
+		return false
+	}
 	if this.IsPartitionRead != that.IsPartitionRead {
 		return false
 	}
@@ -470,6 +475,9 @@ func (this *ListNameSpansResponse) EqualVT(that *ListNameSpansResponse) bool {
 		return false
 	}
 	if this.UpgradedNs != that.UpgradedNs {
+		return false
+	}
+	if this.RepeatedUntilNs != that.RepeatedUntilNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -951,6 +959,12 @@ func (m *ListNameSpansRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.TimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeNs))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1012,6 +1026,12 @@ func (m *ListNameSpansResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepeatedUntilNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepeatedUntilNs))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.UpgradedNs != 0 {
 		i -= 8
@@ -1651,6 +1671,9 @@ func (m *ListNameSpansRequest) SizeVT() (n int) {
 		l = m.Caller.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TimeNs != 0 {
+		n += 9
+	}
 	if m.IsPartitionRead {
 		n += 3
 	}
@@ -1678,6 +1701,9 @@ func (m *ListNameSpansResponse) SizeVT() (n int) {
 		n += 9
 	}
 	if m.UpgradedNs != 0 {
+		n += 9
+	}
+	if m.RepeatedUntilNs != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2392,6 +2418,16 @@ func (m *ListNameSpansRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeNs", wireType)
+			}
+			m.TimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsPartitionRead", wireType)
@@ -2550,6 +2586,16 @@ func (m *ListNameSpansResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UpgradedNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedUntilNs", wireType)
+			}
+			m.RepeatedUntilNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedUntilNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -26,10 +26,12 @@ const (
 
 // LeaseKey has the fields of leasepb.Key.
 type LeaseKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	Kind          uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Kind  uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Name  []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// With leasepb.KindAccessTime: the read that the shard has recorded.
+	Access        *InodeAccess `protobuf:"bytes,4,opt,name=access,proto3" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +83,13 @@ func (x *LeaseKey) GetKind() uint32 {
 func (x *LeaseKey) GetName() []byte {
 	if x != nil {
 		return x.Name
+	}
+	return nil
+}
+
+func (x *LeaseKey) GetAccess() *InodeAccess {
+	if x != nil {
+		return x.Access
 	}
 	return nil
 }
@@ -516,11 +525,12 @@ var File_namespacepb_leases_proto protoreflect.FileDescriptor
 
 const file_namespacepb_leases_proto_rawDesc = "" +
 	"\n" +
-	"\x18namespacepb/leases.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"H\n" +
+	"\x18namespacepb/leases.proto\x12\x10vulcan.namespace\x1a\x1dnamespacepb/access_time.proto\x1a\x17namespacepb/types.proto\"\x7f\n" +
 	"\bLeaseKey\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\"\x88\x01\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x125\n" +
+	"\x06access\x18\x04 \x01(\v2\x1d.vulcan.namespace.InodeAccessR\x06access\"\x88\x01\n" +
 	"\fRecallCursor\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -578,25 +588,27 @@ var file_namespacepb_leases_proto_goTypes = []any{
 	(*LeaseUpdate)(nil),  // 3: vulcan.namespace.LeaseUpdate
 	(*LeaseGrant)(nil),   // 4: vulcan.namespace.LeaseGrant
 	(*LeasedName)(nil),   // 5: vulcan.namespace.LeasedName
-	(*InodeState)(nil),   // 6: vulcan.namespace.InodeState
-	(*Entry)(nil),        // 7: vulcan.namespace.Entry
+	(*InodeAccess)(nil),  // 6: vulcan.namespace.InodeAccess
+	(*InodeState)(nil),   // 7: vulcan.namespace.InodeState
+	(*Entry)(nil),        // 8: vulcan.namespace.Entry
 }
 var file_namespacepb_leases_proto_depIdxs = []int32{
-	1,  // 0: vulcan.namespace.LeaseRequest.acknowledged:type_name -> vulcan.namespace.RecallCursor
-	0,  // 1: vulcan.namespace.LeaseRequest.suspended_keys:type_name -> vulcan.namespace.LeaseKey
-	1,  // 2: vulcan.namespace.LeaseUpdate.cursor:type_name -> vulcan.namespace.RecallCursor
-	0,  // 3: vulcan.namespace.LeaseUpdate.recalls:type_name -> vulcan.namespace.LeaseKey
-	4,  // 4: vulcan.namespace.LeaseUpdate.grants:type_name -> vulcan.namespace.LeaseGrant
-	0,  // 5: vulcan.namespace.LeaseGrant.key:type_name -> vulcan.namespace.LeaseKey
-	6,  // 6: vulcan.namespace.LeaseGrant.state:type_name -> vulcan.namespace.InodeState
-	7,  // 7: vulcan.namespace.LeaseGrant.entry:type_name -> vulcan.namespace.Entry
-	5,  // 8: vulcan.namespace.LeaseGrant.names:type_name -> vulcan.namespace.LeasedName
-	7,  // 9: vulcan.namespace.LeasedName.entry:type_name -> vulcan.namespace.Entry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 0: vulcan.namespace.LeaseKey.access:type_name -> vulcan.namespace.InodeAccess
+	1,  // 1: vulcan.namespace.LeaseRequest.acknowledged:type_name -> vulcan.namespace.RecallCursor
+	0,  // 2: vulcan.namespace.LeaseRequest.suspended_keys:type_name -> vulcan.namespace.LeaseKey
+	1,  // 3: vulcan.namespace.LeaseUpdate.cursor:type_name -> vulcan.namespace.RecallCursor
+	0,  // 4: vulcan.namespace.LeaseUpdate.recalls:type_name -> vulcan.namespace.LeaseKey
+	4,  // 5: vulcan.namespace.LeaseUpdate.grants:type_name -> vulcan.namespace.LeaseGrant
+	0,  // 6: vulcan.namespace.LeaseGrant.key:type_name -> vulcan.namespace.LeaseKey
+	7,  // 7: vulcan.namespace.LeaseGrant.state:type_name -> vulcan.namespace.InodeState
+	8,  // 8: vulcan.namespace.LeaseGrant.entry:type_name -> vulcan.namespace.Entry
+	5,  // 9: vulcan.namespace.LeaseGrant.names:type_name -> vulcan.namespace.LeasedName
+	8,  // 10: vulcan.namespace.LeasedName.entry:type_name -> vulcan.namespace.Entry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_leases_proto_init() }
@@ -604,6 +616,7 @@ func file_namespacepb_leases_proto_init() {
 	if File_namespacepb_leases_proto != nil {
 		return
 	}
+	file_namespacepb_access_time_proto_init()
 	file_namespacepb_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -147,7 +147,7 @@ type Attributes struct {
 	LinkCount uint32 `protobuf:"varint,5,opt,name=link_count,json=linkCount,proto3" json:"link_count,omitempty"`
 	// Of the newest version, or of a symbolic link's target. 0 for a directory.
 	Size uint64 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
-	// Reads do not change it.
+	// ReportAccesses advances it without a change of ctime_ns or change_count.
 	AtimeNs int64 `protobuf:"fixed64,7,opt,name=atime_ns,json=atimeNs,proto3" json:"atime_ns,omitempty"`
 	MtimeNs int64 `protobuf:"fixed64,8,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
 	// Increases with every change of the inode, unless a wrong clock has put it into the future.
@@ -186,8 +186,10 @@ type Attributes struct {
 	// From format 3: at least ShardRecord.project_generation when the directory last became a project.
 	// The end of its project raises it.
 	ProjectGeneration uint64 `protobuf:"varint,70,opt,name=project_generation,json=projectGeneration,proto3" json:"project_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From format 5: the ctime_ns at which a program last set atime_ns, or 0.
+	AtimeSetNs    int64 `protobuf:"fixed64,80,opt,name=atime_set_ns,json=atimeSetNs,proto3" json:"atime_set_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attributes) Reset() {
@@ -384,6 +386,13 @@ func (x *Attributes) GetTransferredLinkCount() uint32 {
 func (x *Attributes) GetProjectGeneration() uint64 {
 	if x != nil {
 		return x.ProjectGeneration
+	}
+	return 0
+}
+
+func (x *Attributes) GetAtimeSetNs() int64 {
+	if x != nil {
+		return x.AtimeSetNs
 	}
 	return 0
 }
@@ -1285,7 +1294,7 @@ var File_namespacepb_types_proto protoreflect.FileDescriptor
 
 const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xa9\x06\n" +
+	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xcb\x06\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1318,7 +1327,9 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\x12entry_change_count\x185 \x01(\rR\x10entryChangeCount\x124\n" +
 	"\x16partition_change_count\x186 \x01(\x04R\x14partitionChangeCount\x124\n" +
 	"\x16transferred_link_count\x187 \x01(\rR\x14transferredLinkCount\x12-\n" +
-	"\x12project_generation\x18F \x01(\x04R\x11projectGeneration\"\xa8\x01\n" +
+	"\x12project_generation\x18F \x01(\x04R\x11projectGeneration\x12 \n" +
+	"\fatime_set_ns\x18P \x01(\x10R\n" +
+	"atimeSetNs\"\xa8\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +

@@ -46,6 +46,7 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.PartitionChangeCount = m.PartitionChangeCount
 	r.TransferredLinkCount = m.TransferredLinkCount
 	r.ProjectGeneration = m.ProjectGeneration
+	r.AtimeSetNs = m.AtimeSetNs
 	if rhs := m.AccessAcl; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -436,6 +437,9 @@ func (this *Attributes) EqualVT(that *Attributes) bool {
 		return false
 	}
 	if this.ProjectGeneration != that.ProjectGeneration {
+		return false
+	}
+	if this.AtimeSetNs != that.AtimeSetNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -850,6 +854,14 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AtimeSetNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AtimeSetNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.ProjectGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProjectGeneration))
@@ -1869,6 +1881,9 @@ func (m *Attributes) SizeVT() (n int) {
 	if m.ProjectGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProjectGeneration))
 	}
+	if m.AtimeSetNs != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2718,6 +2733,16 @@ func (m *Attributes) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtimeSetNs", wireType)
+			}
+			m.AtimeSetNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AtimeSetNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -103,6 +103,8 @@ type Command struct {
 	//	*Command_RepairTimes
 	//	*Command_SetLongLeases
 	//	*Command_RepairStructure
+	//	*Command_AdvanceHistoryClock
+	//	*Command_RecordAccesses
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// With end_sessions, from format 2: the key at which the previous entry of the
 	// same request stopped.
@@ -306,6 +308,24 @@ func (x *Command) GetRepairStructure() *RepairStructureRequest {
 	return nil
 }
 
+func (x *Command) GetAdvanceHistoryClock() bool {
+	if x != nil {
+		if x, ok := x.Action.(*Command_AdvanceHistoryClock); ok {
+			return x.AdvanceHistoryClock
+		}
+	}
+	return false
+}
+
+func (x *Command) GetRecordAccesses() *namespacepb.ReportAccessesRequest {
+	if x != nil {
+		if x, ok := x.Action.(*Command_RecordAccesses); ok {
+			return x.RecordAccesses
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResumeKey() []byte {
 	if x != nil {
 		return x.ResumeKey
@@ -384,6 +404,16 @@ type Command_RepairStructure struct {
 	RepairStructure *RepairStructureRequest `protobuf:"bytes,70,opt,name=repair_structure,json=repairStructure,proto3,oneof"`
 }
 
+type Command_AdvanceHistoryClock struct {
+	// Format 5: ends the changes that history dates before time_ns.
+	AdvanceHistoryClock bool `protobuf:"varint,80,opt,name=advance_history_clock,json=advanceHistoryClock,proto3,oneof"`
+}
+
+type Command_RecordAccesses struct {
+	// Format 5.
+	RecordAccesses *namespacepb.ReportAccessesRequest `protobuf:"bytes,81,opt,name=record_accesses,json=recordAccesses,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Action() {}
 
 func (*Command_Mutation) isCommand_Action() {}
@@ -415,6 +445,10 @@ func (*Command_RepairTimes) isCommand_Action() {}
 func (*Command_SetLongLeases) isCommand_Action() {}
 
 func (*Command_RepairStructure) isCommand_Action() {}
+
+func (*Command_AdvanceHistoryClock) isCommand_Action() {}
+
+func (*Command_RecordAccesses) isCommand_Action() {}
 
 // RepairTimes lowers the timestamps that a wrong clock wrote in format 1.
 type RepairTimes struct {
@@ -543,7 +577,9 @@ type Mutation struct {
 	// If set, `prepared` is a prediction, and the entry places intents or has no effect.
 	Staging *Staging `protobuf:"bytes,8,opt,name=staging,proto3" json:"staging,omitempty"`
 	// If set, the leader itself is the requester, and request has neither id nor operation.
-	Split         *SplitDirectory `protobuf:"bytes,50,opt,name=split,proto3" json:"split,omitempty"`
+	Split *SplitDirectory `protobuf:"bytes,50,opt,name=split,proto3" json:"split,omitempty"`
+	// Format 5: the latest PrepareResponse.time_ns of intents. The commit is later in history.
+	PreparedNs    int64 `protobuf:"fixed64,80,opt,name=prepared_ns,json=preparedNs,proto3" json:"prepared_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +675,13 @@ func (x *Mutation) GetSplit() *SplitDirectory {
 		return x.Split
 	}
 	return nil
+}
+
+func (x *Mutation) GetPreparedNs() int64 {
+	if x != nil {
+		return x.PreparedNs
+	}
+	return 0
 }
 
 // SplitDirectory gives a directory one partition in each slot, unless it is split already.
@@ -1457,7 +1500,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x18namespacepb/leases.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\x1a\x14shardpb/repair.proto\"\xc3\b\n" +
+	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x1dnamespacepb/access_time.proto\x1a\x17namespacepb/admin.proto\x1a\x18namespacepb/leases.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\x1a\x14shardpb/repair.proto\"\xcd\t\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12:\n" +
@@ -1480,7 +1523,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x06decide\x18\x14 \x01(\v2\x14.vulcan.shard.DecideH\x00R\x06decide\x12>\n" +
 	"\frepair_times\x18\x1e \x01(\v2\x19.vulcan.shard.RepairTimesH\x00R\vrepairTimes\x12B\n" +
 	"\x0fset_long_leases\x18< \x01(\v2\x18.vulcan.shard.LongLeasesH\x00R\rsetLongLeases\x12Q\n" +
-	"\x10repair_structure\x18F \x01(\v2$.vulcan.shard.RepairStructureRequestH\x00R\x0frepairStructure\x12\x1d\n" +
+	"\x10repair_structure\x18F \x01(\v2$.vulcan.shard.RepairStructureRequestH\x00R\x0frepairStructure\x124\n" +
+	"\x15advance_history_clock\x18P \x01(\bH\x00R\x13advanceHistoryClock\x12R\n" +
+	"\x0frecord_accesses\x18Q \x01(\v2'.vulcan.namespace.ReportAccessesRequestH\x00R\x0erecordAccesses\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x1f \x01(\fR\tresumeKeyB\b\n" +
 	"\x06action\"F\n" +
@@ -1492,7 +1537,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"Initialize\x12\x1f\n" +
 	"\vslot_bitmap\x18\x01 \x01(\fR\n" +
 	"slotBitmap\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\xec\x03\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\x8d\x04\n" +
 	"\bMutation\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.vulcan.namespace.MutateRequestR\arequest\x12*\n" +
 	"\x0edirectory_slot\x18\x02 \x01(\rH\x00R\rdirectorySlot\x88\x01\x01\x121\n" +
@@ -1502,7 +1547,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\aintents\x18\x05 \x03(\v2\x16.vulcan.shard.IntentIDR\aintents\x12'\n" +
 	"\x0fexpects_refusal\x18\x06 \x01(\bR\x0eexpectsRefusal\x12/\n" +
 	"\astaging\x18\b \x01(\v2\x15.vulcan.shard.StagingR\astaging\x122\n" +
-	"\x05split\x182 \x01(\v2\x1c.vulcan.shard.SplitDirectoryR\x05splitB\x11\n" +
+	"\x05split\x182 \x01(\v2\x1c.vulcan.shard.SplitDirectoryR\x05split\x12\x1f\n" +
+	"\vprepared_ns\x18P \x01(\x10R\n" +
+	"preparedNsB\x11\n" +
 	"\x0f_directory_slot\"D\n" +
 	"\x0eSplitDirectory\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x14\n" +
@@ -1588,41 +1635,42 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_shardpb_commands_proto_goTypes = []any{
-	(PrepareRequest_Mode)(0),                // 0: vulcan.shard.PrepareRequest.Mode
-	(*Command)(nil),                         // 1: vulcan.shard.Command
-	(*RepairTimes)(nil),                     // 2: vulcan.shard.RepairTimes
-	(*Initialize)(nil),                      // 3: vulcan.shard.Initialize
-	(*Mutation)(nil),                        // 4: vulcan.shard.Mutation
-	(*SplitDirectory)(nil),                  // 5: vulcan.shard.SplitDirectory
-	(*Decide)(nil),                          // 6: vulcan.shard.Decide
-	(*SetLeases)(nil),                       // 7: vulcan.shard.SetLeases
-	(*ForgetDecisions)(nil),                 // 8: vulcan.shard.ForgetDecisions
-	(*PrepareRequest)(nil),                  // 9: vulcan.shard.PrepareRequest
-	(*PrepareResponse)(nil),                 // 10: vulcan.shard.PrepareResponse
-	(*ResolveRequest)(nil),                  // 11: vulcan.shard.ResolveRequest
-	(*ResolveResponse)(nil),                 // 12: vulcan.shard.ResolveResponse
-	(*GetDecisionRequest)(nil),              // 13: vulcan.shard.GetDecisionRequest
-	(*GetDecisionResponse)(nil),             // 14: vulcan.shard.GetDecisionResponse
-	(*ReadAncestorsRequest)(nil),            // 15: vulcan.shard.ReadAncestorsRequest
-	(*Ancestor)(nil),                        // 16: vulcan.shard.Ancestor
-	(*ReadAncestorsResponse)(nil),           // 17: vulcan.shard.ReadAncestorsResponse
-	nil,                                     // 18: vulcan.shard.SetLeases.RemainingNsEntry
-	(*Transaction)(nil),                     // 19: vulcan.shard.Transaction
-	(*namespacepb.AdvanceEpochRequest)(nil), // 20: vulcan.namespace.AdvanceEpochRequest
-	(*namespacepb.EndSessionsRequest)(nil),  // 21: vulcan.namespace.EndSessionsRequest
-	(*namespacepb.ReclaimRequest)(nil),      // 22: vulcan.namespace.ReclaimRequest
-	(*namespacepb.SetQuotaRequest)(nil),     // 23: vulcan.namespace.SetQuotaRequest
-	(*LongLeases)(nil),                      // 24: vulcan.shard.LongLeases
-	(*RepairStructureRequest)(nil),          // 25: vulcan.shard.RepairStructureRequest
-	(*namespacepb.MutateRequest)(nil),       // 26: vulcan.namespace.MutateRequest
-	(*PreparedStep)(nil),                    // 27: vulcan.shard.PreparedStep
-	(*IntentID)(nil),                        // 28: vulcan.shard.IntentID
-	(*Staging)(nil),                         // 29: vulcan.shard.Staging
-	(*Step)(nil),                            // 30: vulcan.shard.Step
-	(*namespacepb.Caller)(nil),              // 31: vulcan.namespace.Caller
-	(*namespacepb.LeaseRequest)(nil),        // 32: vulcan.namespace.LeaseRequest
-	(*namespacepb.Entry)(nil),               // 33: vulcan.namespace.Entry
-	(*Decision)(nil),                        // 34: vulcan.shard.Decision
+	(PrepareRequest_Mode)(0),                  // 0: vulcan.shard.PrepareRequest.Mode
+	(*Command)(nil),                           // 1: vulcan.shard.Command
+	(*RepairTimes)(nil),                       // 2: vulcan.shard.RepairTimes
+	(*Initialize)(nil),                        // 3: vulcan.shard.Initialize
+	(*Mutation)(nil),                          // 4: vulcan.shard.Mutation
+	(*SplitDirectory)(nil),                    // 5: vulcan.shard.SplitDirectory
+	(*Decide)(nil),                            // 6: vulcan.shard.Decide
+	(*SetLeases)(nil),                         // 7: vulcan.shard.SetLeases
+	(*ForgetDecisions)(nil),                   // 8: vulcan.shard.ForgetDecisions
+	(*PrepareRequest)(nil),                    // 9: vulcan.shard.PrepareRequest
+	(*PrepareResponse)(nil),                   // 10: vulcan.shard.PrepareResponse
+	(*ResolveRequest)(nil),                    // 11: vulcan.shard.ResolveRequest
+	(*ResolveResponse)(nil),                   // 12: vulcan.shard.ResolveResponse
+	(*GetDecisionRequest)(nil),                // 13: vulcan.shard.GetDecisionRequest
+	(*GetDecisionResponse)(nil),               // 14: vulcan.shard.GetDecisionResponse
+	(*ReadAncestorsRequest)(nil),              // 15: vulcan.shard.ReadAncestorsRequest
+	(*Ancestor)(nil),                          // 16: vulcan.shard.Ancestor
+	(*ReadAncestorsResponse)(nil),             // 17: vulcan.shard.ReadAncestorsResponse
+	nil,                                       // 18: vulcan.shard.SetLeases.RemainingNsEntry
+	(*Transaction)(nil),                       // 19: vulcan.shard.Transaction
+	(*namespacepb.AdvanceEpochRequest)(nil),   // 20: vulcan.namespace.AdvanceEpochRequest
+	(*namespacepb.EndSessionsRequest)(nil),    // 21: vulcan.namespace.EndSessionsRequest
+	(*namespacepb.ReclaimRequest)(nil),        // 22: vulcan.namespace.ReclaimRequest
+	(*namespacepb.SetQuotaRequest)(nil),       // 23: vulcan.namespace.SetQuotaRequest
+	(*LongLeases)(nil),                        // 24: vulcan.shard.LongLeases
+	(*RepairStructureRequest)(nil),            // 25: vulcan.shard.RepairStructureRequest
+	(*namespacepb.ReportAccessesRequest)(nil), // 26: vulcan.namespace.ReportAccessesRequest
+	(*namespacepb.MutateRequest)(nil),         // 27: vulcan.namespace.MutateRequest
+	(*PreparedStep)(nil),                      // 28: vulcan.shard.PreparedStep
+	(*IntentID)(nil),                          // 29: vulcan.shard.IntentID
+	(*Staging)(nil),                           // 30: vulcan.shard.Staging
+	(*Step)(nil),                              // 31: vulcan.shard.Step
+	(*namespacepb.Caller)(nil),                // 32: vulcan.namespace.Caller
+	(*namespacepb.LeaseRequest)(nil),          // 33: vulcan.namespace.LeaseRequest
+	(*namespacepb.Entry)(nil),                 // 34: vulcan.namespace.Entry
+	(*Decision)(nil),                          // 35: vulcan.shard.Decision
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	3,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
@@ -1640,35 +1688,36 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	2,  // 12: vulcan.shard.Command.repair_times:type_name -> vulcan.shard.RepairTimes
 	24, // 13: vulcan.shard.Command.set_long_leases:type_name -> vulcan.shard.LongLeases
 	25, // 14: vulcan.shard.Command.repair_structure:type_name -> vulcan.shard.RepairStructureRequest
-	26, // 15: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
-	19, // 16: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
-	27, // 17: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
-	28, // 18: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
-	29, // 19: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
-	5,  // 20: vulcan.shard.Mutation.split:type_name -> vulcan.shard.SplitDirectory
-	19, // 21: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
-	10, // 22: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
-	10, // 23: vulcan.shard.Decide.further_prepared:type_name -> vulcan.shard.PrepareResponse
-	18, // 24: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
-	19, // 25: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
-	19, // 26: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
-	30, // 27: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
-	31, // 28: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
-	0,  // 29: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
-	10, // 30: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
-	32, // 31: vulcan.shard.PrepareRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	27, // 32: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
-	33, // 33: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
-	34, // 34: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
-	19, // 35: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
-	34, // 36: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
-	19, // 37: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
-	16, // 38: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	26, // 15: vulcan.shard.Command.record_accesses:type_name -> vulcan.namespace.ReportAccessesRequest
+	27, // 16: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
+	19, // 17: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
+	28, // 18: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
+	29, // 19: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
+	30, // 20: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
+	5,  // 21: vulcan.shard.Mutation.split:type_name -> vulcan.shard.SplitDirectory
+	19, // 22: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
+	10, // 23: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
+	10, // 24: vulcan.shard.Decide.further_prepared:type_name -> vulcan.shard.PrepareResponse
+	18, // 25: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
+	19, // 26: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
+	19, // 27: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
+	31, // 28: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
+	32, // 29: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 30: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
+	10, // 31: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
+	33, // 32: vulcan.shard.PrepareRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	28, // 33: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
+	34, // 34: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
+	35, // 35: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
+	19, // 36: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
+	35, // 37: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
+	19, // 38: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
+	16, // 39: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -1695,6 +1744,8 @@ func file_shardpb_commands_proto_init() {
 		(*Command_RepairTimes)(nil),
 		(*Command_SetLongLeases)(nil),
 		(*Command_RepairStructure)(nil),
+		(*Command_AdvanceHistoryClock)(nil),
+		(*Command_RecordAccesses)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

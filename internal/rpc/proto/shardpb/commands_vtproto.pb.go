@@ -191,6 +191,24 @@ func (m *Command_RepairStructure) CloneVT() isCommand_Action {
 	return r
 }
 
+func (m *Command_AdvanceHistoryClock) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_AdvanceHistoryClock)(nil)
+	}
+	r := new(Command_AdvanceHistoryClock)
+	r.AdvanceHistoryClock = m.AdvanceHistoryClock
+	return r
+}
+
+func (m *Command_RecordAccesses) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_RecordAccesses)(nil)
+	}
+	r := new(Command_RecordAccesses)
+	r.RecordAccesses = m.RecordAccesses.CloneVT()
+	return r
+}
+
 func (m *RepairTimes) CloneVT() *RepairTimes {
 	if m == nil {
 		return (*RepairTimes)(nil)
@@ -246,6 +264,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.ExpectsRefusal = m.ExpectsRefusal
 	r.Staging = m.Staging.CloneVT()
 	r.Split = m.Split.CloneVT()
+	r.PreparedNs = m.PreparedNs
 	if rhs := m.DirectorySlot; rhs != nil {
 		tmpVal := *rhs
 		r.DirectorySlot = &tmpVal
@@ -999,6 +1018,48 @@ func (this *Command_RepairStructure) EqualVT(thatIface isCommand_Action) bool {
 	return true
 }
 
+func (this *Command_AdvanceHistoryClock) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_AdvanceHistoryClock)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AdvanceHistoryClock != that.AdvanceHistoryClock {
+		return false
+	}
+	return true
+}
+
+func (this *Command_RecordAccesses) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_RecordAccesses)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RecordAccesses, that.RecordAccesses; p != q {
+		if p == nil {
+			p = &namespacepb.ReportAccessesRequest{}
+		}
+		if q == nil {
+			q = &namespacepb.ReportAccessesRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *RepairTimes) EqualVT(that *RepairTimes) bool {
 	if this == that {
 		return true
@@ -1108,6 +1169,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if !this.Split.EqualVT(that.Split) {
+		return false
+	}
+	if this.PreparedNs != that.PreparedNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1917,6 +1981,46 @@ func (m *Command_RepairStructure) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_AdvanceHistoryClock) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AdvanceHistoryClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.AdvanceHistoryClock {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
+func (m *Command_RecordAccesses) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RecordAccesses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RecordAccesses != nil {
+		size, err := m.RecordAccesses.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *RepairTimes) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2054,6 +2158,14 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreparedNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreparedNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.Split != nil {
 		size, err := m.Split.MarshalToSizedBufferVT(dAtA[:i])
@@ -3130,6 +3242,27 @@ func (m *Command_RepairStructure) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_AdvanceHistoryClock) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
+func (m *Command_RecordAccesses) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RecordAccesses != nil {
+		l = m.RecordAccesses.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *RepairTimes) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3209,6 +3342,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.Split != nil {
 		l = m.Split.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PreparedNs != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4225,6 +4361,68 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Action = &Command_RepairStructure{RepairStructure: v}
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdvanceHistoryClock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Action = &Command_AdvanceHistoryClock{AdvanceHistoryClock: b}
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordAccesses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*Command_RecordAccesses); ok {
+				if err := oneof.RecordAccesses.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &namespacepb.ReportAccessesRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &Command_RecordAccesses{RecordAccesses: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4799,6 +4997,16 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedNs", wireType)
+			}
+			m.PreparedNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreparedNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

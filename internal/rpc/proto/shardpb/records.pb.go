@@ -307,6 +307,113 @@ func (x *LongLeases) GetPopularKeyHashes() []uint32 {
 	return nil
 }
 
+// HistoryClock dates the changes of a shard in the order of its log, from format 5.
+type HistoryClock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The instant of the latest change.
+	LatestNs int64 `protobuf:"fixed64,1,opt,name=latest_ns,json=latestNs,proto3" json:"latest_ns,omitempty"`
+	// The periods that the cluster time has passed again after a step back, oldest first.
+	RepeatedPeriods []*Period `protobuf:"bytes,2,rep,name=repeated_periods,json=repeatedPeriods,proto3" json:"repeated_periods,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HistoryClock) Reset() {
+	*x = HistoryClock{}
+	mi := &file_shardpb_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryClock) ProtoMessage() {}
+
+func (x *HistoryClock) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryClock.ProtoReflect.Descriptor instead.
+func (*HistoryClock) Descriptor() ([]byte, []int) {
+	return file_shardpb_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HistoryClock) GetLatestNs() int64 {
+	if x != nil {
+		return x.LatestNs
+	}
+	return 0
+}
+
+func (x *HistoryClock) GetRepeatedPeriods() []*Period {
+	if x != nil {
+		return x.RepeatedPeriods
+	}
+	return nil
+}
+
+type Period struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartNs       int64                  `protobuf:"fixed64,1,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"`
+	EndNs         int64                  `protobuf:"fixed64,2,opt,name=end_ns,json=endNs,proto3" json:"end_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_shardpb_records_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_records_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_shardpb_records_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Period) GetStartNs() int64 {
+	if x != nil {
+		return x.StartNs
+	}
+	return 0
+}
+
+func (x *Period) GetEndNs() int64 {
+	if x != nil {
+		return x.EndNs
+	}
+	return 0
+}
+
 type SlotRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The counter of the last inode number allocated in the slot.
@@ -321,7 +428,7 @@ type SlotRecord struct {
 
 func (x *SlotRecord) Reset() {
 	*x = SlotRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[2]
+	mi := &file_shardpb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +440,7 @@ func (x *SlotRecord) String() string {
 func (*SlotRecord) ProtoMessage() {}
 
 func (x *SlotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[2]
+	mi := &file_shardpb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +453,7 @@ func (x *SlotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRecord.ProtoReflect.Descriptor instead.
 func (*SlotRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{2}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SlotRecord) GetLastCounter() uint64 {
@@ -433,7 +540,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[3]
+	mi := &file_shardpb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +552,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[3]
+	mi := &file_shardpb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +565,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InodeRecord) GetAttributes() *namespacepb.Attributes {
@@ -674,7 +781,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[4]
+	mi := &file_shardpb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +793,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[4]
+	mi := &file_shardpb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +806,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VersionRecord) GetNumber() uint64 {
@@ -809,7 +916,7 @@ type EditSummary struct {
 
 func (x *EditSummary) Reset() {
 	*x = EditSummary{}
-	mi := &file_shardpb_records_proto_msgTypes[5]
+	mi := &file_shardpb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +928,7 @@ func (x *EditSummary) String() string {
 func (*EditSummary) ProtoMessage() {}
 
 func (x *EditSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[5]
+	mi := &file_shardpb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +941,7 @@ func (x *EditSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditSummary.ProtoReflect.Descriptor instead.
 func (*EditSummary) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EditSummary) GetBaseVersion() uint64 {
@@ -877,7 +984,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_shardpb_records_proto_msgTypes[6]
+	mi := &file_shardpb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +996,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[6]
+	mi := &file_shardpb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1009,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Page) GetExtents() []*namespacepb.Extent {
@@ -934,7 +1041,7 @@ type PageReference struct {
 
 func (x *PageReference) Reset() {
 	*x = PageReference{}
-	mi := &file_shardpb_records_proto_msgTypes[7]
+	mi := &file_shardpb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1053,7 @@ func (x *PageReference) String() string {
 func (*PageReference) ProtoMessage() {}
 
 func (x *PageReference) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[7]
+	mi := &file_shardpb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1066,7 @@ func (x *PageReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageReference.ProtoReflect.Descriptor instead.
 func (*PageReference) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PageReference) GetPage() uint64 {
@@ -1013,7 +1120,7 @@ type EntryRecord struct {
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[8]
+	mi := &file_shardpb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1132,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[8]
+	mi := &file_shardpb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1145,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EntryRecord) GetEntry() *namespacepb.Entry {
@@ -1083,7 +1190,7 @@ type ChannelRecord struct {
 
 func (x *ChannelRecord) Reset() {
 	*x = ChannelRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[9]
+	mi := &file_shardpb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1202,7 @@ func (x *ChannelRecord) String() string {
 func (*ChannelRecord) ProtoMessage() {}
 
 func (x *ChannelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[9]
+	mi := &file_shardpb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1215,7 @@ func (x *ChannelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelRecord.ProtoReflect.Descriptor instead.
 func (*ChannelRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChannelRecord) GetSequence() uint64 {
@@ -1151,7 +1258,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_shardpb_records_proto_msgTypes[10]
+	mi := &file_shardpb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1270,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[10]
+	mi := &file_shardpb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1283,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Failure) GetKind() uint32 {
@@ -1209,7 +1316,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[11]
+	mi := &file_shardpb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1328,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[11]
+	mi := &file_shardpb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1341,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HoldRecord) GetVersions() []uint64 {
@@ -1256,7 +1363,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[12]
+	mi := &file_shardpb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1375,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[12]
+	mi := &file_shardpb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1388,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockRecord) GetRanges() []*LockRange {
@@ -1309,7 +1416,7 @@ type LockRange struct {
 
 func (x *LockRange) Reset() {
 	*x = LockRange{}
-	mi := &file_shardpb_records_proto_msgTypes[13]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1428,7 @@ func (x *LockRange) String() string {
 func (*LockRange) ProtoMessage() {}
 
 func (x *LockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[13]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1441,7 @@ func (x *LockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRange.ProtoReflect.Descriptor instead.
 func (*LockRange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LockRange) GetStart() uint64 {
@@ -1363,7 +1470,7 @@ type RetirementRecord struct {
 
 func (x *RetirementRecord) Reset() {
 	*x = RetirementRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1482,7 @@ func (x *RetirementRecord) String() string {
 func (*RetirementRecord) ProtoMessage() {}
 
 func (x *RetirementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1495,7 @@ func (x *RetirementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirementRecord.ProtoReflect.Descriptor instead.
 func (*RetirementRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetirementRecord) GetEpoch() uint64 {
@@ -1436,7 +1543,7 @@ type RetiredItem struct {
 
 func (x *RetiredItem) Reset() {
 	*x = RetiredItem{}
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1555,7 @@ func (x *RetiredItem) String() string {
 func (*RetiredItem) ProtoMessage() {}
 
 func (x *RetiredItem) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1568,7 @@ func (x *RetiredItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredItem.ProtoReflect.Descriptor instead.
 func (*RetiredItem) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetiredItem) GetInode() uint64 {
@@ -1535,7 +1642,7 @@ type HistoryBatch struct {
 
 func (x *HistoryBatch) Reset() {
 	*x = HistoryBatch{}
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1654,7 @@ func (x *HistoryBatch) String() string {
 func (*HistoryBatch) ProtoMessage() {}
 
 func (x *HistoryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1667,7 @@ func (x *HistoryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBatch.ProtoReflect.Descriptor instead.
 func (*HistoryBatch) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryBatch) GetEpoch() uint64 {
@@ -1599,7 +1706,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1718,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1731,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Transaction) GetDecider() uint32 {
@@ -1675,7 +1782,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1794,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1807,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Step) GetAction() isStep_Action {
@@ -1856,7 +1963,7 @@ type UpdatePartition struct {
 
 func (x *UpdatePartition) Reset() {
 	*x = UpdatePartition{}
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1975,7 @@ func (x *UpdatePartition) String() string {
 func (*UpdatePartition) ProtoMessage() {}
 
 func (x *UpdatePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1988,7 @@ func (x *UpdatePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePartition.ProtoReflect.Descriptor instead.
 func (*UpdatePartition) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdatePartition) GetPartition() uint64 {
@@ -1961,7 +2068,7 @@ type ReplaceEntry struct {
 
 func (x *ReplaceEntry) Reset() {
 	*x = ReplaceEntry{}
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2080,7 @@ func (x *ReplaceEntry) String() string {
 func (*ReplaceEntry) ProtoMessage() {}
 
 func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2093,7 @@ func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceEntry.ProtoReflect.Descriptor instead.
 func (*ReplaceEntry) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplaceEntry) GetDirectory() uint64 {
@@ -2065,7 +2172,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2184,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2197,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateInode) GetSlot() uint32 {
@@ -2187,7 +2294,7 @@ type MoveDirectory struct {
 
 func (x *MoveDirectory) Reset() {
 	*x = MoveDirectory{}
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2306,7 @@ func (x *MoveDirectory) String() string {
 func (*MoveDirectory) ProtoMessage() {}
 
 func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2319,7 @@ func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectory.ProtoReflect.Descriptor instead.
 func (*MoveDirectory) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveDirectory) GetDirectory() uint64 {
@@ -2250,7 +2357,7 @@ type PreparedStep struct {
 
 func (x *PreparedStep) Reset() {
 	*x = PreparedStep{}
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2369,7 @@ func (x *PreparedStep) String() string {
 func (*PreparedStep) ProtoMessage() {}
 
 func (x *PreparedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2382,7 @@ func (x *PreparedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedStep.ProtoReflect.Descriptor instead.
 func (*PreparedStep) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PreparedStep) GetStep() *Step {
@@ -2341,7 +2448,7 @@ type IntentRecord struct {
 
 func (x *IntentRecord) Reset() {
 	*x = IntentRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2460,7 @@ func (x *IntentRecord) String() string {
 func (*IntentRecord) ProtoMessage() {}
 
 func (x *IntentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2473,7 @@ func (x *IntentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentRecord.ProtoReflect.Descriptor instead.
 func (*IntentRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IntentRecord) GetTransaction() *Transaction {
@@ -2437,7 +2544,7 @@ type MtimeChange struct {
 
 func (x *MtimeChange) Reset() {
 	*x = MtimeChange{}
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2556,7 @@ func (x *MtimeChange) String() string {
 func (*MtimeChange) ProtoMessage() {}
 
 func (x *MtimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2569,7 @@ func (x *MtimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MtimeChange.ProtoReflect.Descriptor instead.
 func (*MtimeChange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MtimeChange) GetDirectory() uint64 {
@@ -2502,7 +2609,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_shardpb_records_proto_msgTypes[26]
+	mi := &file_shardpb_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2621,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[26]
+	mi := &file_shardpb_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2634,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{26}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Staging) GetParticipant() uint32 {
@@ -2570,7 +2677,7 @@ type IntentID struct {
 
 func (x *IntentID) Reset() {
 	*x = IntentID{}
-	mi := &file_shardpb_records_proto_msgTypes[27]
+	mi := &file_shardpb_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2689,7 @@ func (x *IntentID) String() string {
 func (*IntentID) ProtoMessage() {}
 
 func (x *IntentID) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[27]
+	mi := &file_shardpb_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2702,7 @@ func (x *IntentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentID.ProtoReflect.Descriptor instead.
 func (*IntentID) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{27}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IntentID) GetGroup() uint32 {
@@ -2626,7 +2733,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_shardpb_records_proto_msgTypes[28]
+	mi := &file_shardpb_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2745,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[28]
+	mi := &file_shardpb_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2758,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{28}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Decision) GetTransaction() *Transaction {
@@ -2716,7 +2823,13 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"durationNs\x12\x1f\n" +
 	"\vis_granting\x18\x03 \x01(\bR\n" +
 	"isGranting\x12,\n" +
-	"\x12popular_key_hashes\x18\x04 \x03(\aR\x10popularKeyHashes\"\x98\x01\n" +
+	"\x12popular_key_hashes\x18\x04 \x03(\aR\x10popularKeyHashes\"l\n" +
+	"\fHistoryClock\x12\x1b\n" +
+	"\tlatest_ns\x18\x01 \x01(\x10R\blatestNs\x12?\n" +
+	"\x10repeated_periods\x18\x02 \x03(\v2\x14.vulcan.shard.PeriodR\x0frepeatedPeriods\":\n" +
+	"\x06Period\x12\x19\n" +
+	"\bstart_ns\x18\x01 \x01(\x10R\astartNs\x12\x15\n" +
+	"\x06end_ns\x18\x02 \x01(\x10R\x05endNs\"\x98\x01\n" +
 	"\n" +
 	"SlotRecord\x12!\n" +
 	"\flast_counter\x18\x01 \x01(\x04R\vlastCounter\x12\x1d\n" +
@@ -2948,95 +3061,98 @@ func file_shardpb_records_proto_rawDescGZIP() []byte {
 	return file_shardpb_records_proto_rawDescData
 }
 
-var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_shardpb_records_proto_goTypes = []any{
 	(*ShardRecord)(nil),                // 0: vulcan.shard.ShardRecord
 	(*LongLeases)(nil),                 // 1: vulcan.shard.LongLeases
-	(*SlotRecord)(nil),                 // 2: vulcan.shard.SlotRecord
-	(*InodeRecord)(nil),                // 3: vulcan.shard.InodeRecord
-	(*VersionRecord)(nil),              // 4: vulcan.shard.VersionRecord
-	(*EditSummary)(nil),                // 5: vulcan.shard.EditSummary
-	(*Page)(nil),                       // 6: vulcan.shard.Page
-	(*PageReference)(nil),              // 7: vulcan.shard.PageReference
-	(*EntryRecord)(nil),                // 8: vulcan.shard.EntryRecord
-	(*ChannelRecord)(nil),              // 9: vulcan.shard.ChannelRecord
-	(*Failure)(nil),                    // 10: vulcan.shard.Failure
-	(*HoldRecord)(nil),                 // 11: vulcan.shard.HoldRecord
-	(*LockRecord)(nil),                 // 12: vulcan.shard.LockRecord
-	(*LockRange)(nil),                  // 13: vulcan.shard.LockRange
-	(*RetirementRecord)(nil),           // 14: vulcan.shard.RetirementRecord
-	(*RetiredItem)(nil),                // 15: vulcan.shard.RetiredItem
-	(*HistoryBatch)(nil),               // 16: vulcan.shard.HistoryBatch
-	(*Transaction)(nil),                // 17: vulcan.shard.Transaction
-	(*Step)(nil),                       // 18: vulcan.shard.Step
-	(*UpdatePartition)(nil),            // 19: vulcan.shard.UpdatePartition
-	(*ReplaceEntry)(nil),               // 20: vulcan.shard.ReplaceEntry
-	(*CreateInode)(nil),                // 21: vulcan.shard.CreateInode
-	(*MoveDirectory)(nil),              // 22: vulcan.shard.MoveDirectory
-	(*PreparedStep)(nil),               // 23: vulcan.shard.PreparedStep
-	(*IntentRecord)(nil),               // 24: vulcan.shard.IntentRecord
-	(*MtimeChange)(nil),                // 25: vulcan.shard.MtimeChange
-	(*Staging)(nil),                    // 26: vulcan.shard.Staging
-	(*IntentID)(nil),                   // 27: vulcan.shard.IntentID
-	(*Decision)(nil),                   // 28: vulcan.shard.Decision
-	(*namespacepb.ProjectChange)(nil),  // 29: vulcan.namespace.ProjectChange
-	(*namespacepb.LeaderUptime)(nil),   // 30: vulcan.namespace.LeaderUptime
-	(*namespacepb.Attributes)(nil),     // 31: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 32: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 33: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 34: vulcan.namespace.MutateResponse
-	(*namespacepb.Remover)(nil),        // 35: vulcan.namespace.Remover
-	(*namespacepb.InodeState)(nil),     // 36: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 37: vulcan.namespace.MutationID
+	(*HistoryClock)(nil),               // 2: vulcan.shard.HistoryClock
+	(*Period)(nil),                     // 3: vulcan.shard.Period
+	(*SlotRecord)(nil),                 // 4: vulcan.shard.SlotRecord
+	(*InodeRecord)(nil),                // 5: vulcan.shard.InodeRecord
+	(*VersionRecord)(nil),              // 6: vulcan.shard.VersionRecord
+	(*EditSummary)(nil),                // 7: vulcan.shard.EditSummary
+	(*Page)(nil),                       // 8: vulcan.shard.Page
+	(*PageReference)(nil),              // 9: vulcan.shard.PageReference
+	(*EntryRecord)(nil),                // 10: vulcan.shard.EntryRecord
+	(*ChannelRecord)(nil),              // 11: vulcan.shard.ChannelRecord
+	(*Failure)(nil),                    // 12: vulcan.shard.Failure
+	(*HoldRecord)(nil),                 // 13: vulcan.shard.HoldRecord
+	(*LockRecord)(nil),                 // 14: vulcan.shard.LockRecord
+	(*LockRange)(nil),                  // 15: vulcan.shard.LockRange
+	(*RetirementRecord)(nil),           // 16: vulcan.shard.RetirementRecord
+	(*RetiredItem)(nil),                // 17: vulcan.shard.RetiredItem
+	(*HistoryBatch)(nil),               // 18: vulcan.shard.HistoryBatch
+	(*Transaction)(nil),                // 19: vulcan.shard.Transaction
+	(*Step)(nil),                       // 20: vulcan.shard.Step
+	(*UpdatePartition)(nil),            // 21: vulcan.shard.UpdatePartition
+	(*ReplaceEntry)(nil),               // 22: vulcan.shard.ReplaceEntry
+	(*CreateInode)(nil),                // 23: vulcan.shard.CreateInode
+	(*MoveDirectory)(nil),              // 24: vulcan.shard.MoveDirectory
+	(*PreparedStep)(nil),               // 25: vulcan.shard.PreparedStep
+	(*IntentRecord)(nil),               // 26: vulcan.shard.IntentRecord
+	(*MtimeChange)(nil),                // 27: vulcan.shard.MtimeChange
+	(*Staging)(nil),                    // 28: vulcan.shard.Staging
+	(*IntentID)(nil),                   // 29: vulcan.shard.IntentID
+	(*Decision)(nil),                   // 30: vulcan.shard.Decision
+	(*namespacepb.ProjectChange)(nil),  // 31: vulcan.namespace.ProjectChange
+	(*namespacepb.LeaderUptime)(nil),   // 32: vulcan.namespace.LeaderUptime
+	(*namespacepb.Attributes)(nil),     // 33: vulcan.namespace.Attributes
+	(*namespacepb.Extent)(nil),         // 34: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 35: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 36: vulcan.namespace.MutateResponse
+	(*namespacepb.Remover)(nil),        // 37: vulcan.namespace.Remover
+	(*namespacepb.InodeState)(nil),     // 38: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 39: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	29, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
-	30, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
+	31, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
+	32, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
 	1,  // 2: vulcan.shard.ShardRecord.long_leases:type_name -> vulcan.shard.LongLeases
-	31, // 3: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
-	17, // 4: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
-	17, // 5: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
-	4,  // 6: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
-	17, // 7: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
-	17, // 8: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
-	17, // 9: vulcan.shard.InodeRecord.mtime_intents:type_name -> vulcan.shard.Transaction
-	17, // 10: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
-	6,  // 11: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	5,  // 12: vulcan.shard.VersionRecord.draft_edits:type_name -> vulcan.shard.EditSummary
-	32, // 13: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
-	7,  // 14: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	33, // 15: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
-	17, // 16: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	34, // 17: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
-	10, // 18: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
-	17, // 19: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
-	13, // 20: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
-	15, // 21: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
-	15, // 22: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
-	20, // 23: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
-	21, // 24: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	33, // 25: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
-	22, // 26: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	19, // 27: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
-	33, // 28: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	33, // 29: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	35, // 30: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
-	18, // 31: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	36, // 32: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	10, // 33: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	17, // 34: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	23, // 35: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	26, // 36: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	37, // 37: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	25, // 38: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
-	26, // 39: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
-	17, // 40: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	27, // 41: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	3,  // 3: vulcan.shard.HistoryClock.repeated_periods:type_name -> vulcan.shard.Period
+	33, // 4: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	19, // 5: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
+	19, // 6: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
+	6,  // 7: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
+	19, // 8: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
+	19, // 9: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
+	19, // 10: vulcan.shard.InodeRecord.mtime_intents:type_name -> vulcan.shard.Transaction
+	19, // 11: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
+	8,  // 12: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
+	7,  // 13: vulcan.shard.VersionRecord.draft_edits:type_name -> vulcan.shard.EditSummary
+	34, // 14: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	9,  // 15: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
+	35, // 16: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	19, // 17: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
+	36, // 18: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	12, // 19: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
+	19, // 20: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
+	15, // 21: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
+	17, // 22: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
+	17, // 23: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
+	22, // 24: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
+	23, // 25: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
+	35, // 26: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	24, // 27: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	21, // 28: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
+	35, // 29: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	35, // 30: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	37, // 31: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
+	20, // 32: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	38, // 33: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	12, // 34: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	19, // 35: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	25, // 36: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	28, // 37: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	39, // 38: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	27, // 39: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
+	28, // 40: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
+	19, // 41: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	29, // 42: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
@@ -3044,8 +3160,8 @@ func file_shardpb_records_proto_init() {
 	if File_shardpb_records_proto != nil {
 		return
 	}
-	file_shardpb_records_proto_msgTypes[4].OneofWrappers = []any{}
-	file_shardpb_records_proto_msgTypes[18].OneofWrappers = []any{
+	file_shardpb_records_proto_msgTypes[6].OneofWrappers = []any{}
+	file_shardpb_records_proto_msgTypes[20].OneofWrappers = []any{
 		(*Step_ReplaceEntry)(nil),
 		(*Step_CreateInode)(nil),
 		(*Step_AddLink)(nil),
@@ -3055,14 +3171,14 @@ func file_shardpb_records_proto_init() {
 		(*Step_CheckOwner)(nil),
 		(*Step_UpdatePartition)(nil),
 	}
-	file_shardpb_records_proto_msgTypes[23].OneofWrappers = []any{}
+	file_shardpb_records_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_records_proto_rawDesc), len(file_shardpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
