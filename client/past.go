@@ -27,19 +27,30 @@ type directoryHistory struct {
 	endedSpans, openSpans []*namespacepb.NameSpan
 	completeSinceNs       int64
 	upgradedNs            int64
+	repeatedUntilNs       int64
 	// isOutsideScope is set if openSpans has only the result of a lookup.
 	isOutsideScope bool
 }
 
 // readDirectoryHistory reads all names if that of entry is empty.
 func (c *Client) readDirectoryHistory(ctx context.Context, entry entryName) (directoryHistory, error) {
+	return c.readDirectoryHistoryAt(ctx, entry, namespacepb.Instant{})
+}
+
+// readDirectoryHistoryAt is readDirectoryHistory with a result that is final up to instant.
+func (c *Client) readDirectoryHistoryAt(
+	ctx context.Context, entry entryName, instant namespacepb.Instant,
+) (directoryHistory, error) {
 	response, err := c.meta.ListNameSpans(ctx, &namespacepb.ListNameSpansRequest{
-		Directory: uint64(entry.directory), Name: []byte(entry.name), Caller: c.caller,
+		Directory: uint64(entry.directory), Name: []byte(entry.name), Caller: c.caller, TimeNs: instant.TimeNs,
 	})
 	if err != nil {
 		return directoryHistory{}, convertReclaimed(err)
 	}
-	history := directoryHistory{completeSinceNs: response.CompleteSinceNs, upgradedNs: response.UpgradedNs}
+	history := directoryHistory{
+		completeSinceNs: response.CompleteSinceNs, upgradedNs: response.UpgradedNs,
+		repeatedUntilNs: response.RepeatedUntilNs,
+	}
 	for _, span := range response.Spans {
 		if span.EndNs == 0 {
 			history.openSpans = append(history.openSpans, span)
@@ -52,8 +63,10 @@ func (c *Client) readDirectoryHistory(ctx context.Context, entry entryName) (dir
 
 // readNameHistory is readDirectoryHistory for a component of a path. A scope allows only lookups in the
 // directories above its projects, so a name there has only its present entry.
-func (c *Client) readNameHistory(ctx context.Context, name entryName) (directoryHistory, error) {
-	history, err := c.readDirectoryHistory(ctx, name)
+func (c *Client) readNameHistory(
+	ctx context.Context, name entryName, instant namespacepb.Instant,
+) (directoryHistory, error) {
+	history, err := c.readDirectoryHistoryAt(ctx, name, instant)
 	if !errors.Is(err, syscall.EACCES) {
 		return history, err
 	}
@@ -128,9 +141,18 @@ func (h directoryHistory) checkComplete(instant namespacepb.Instant) error {
 	return checkNotBefore(instant, h.completeSinceNs)
 }
 
-// checkRecorded fails for a chosen instant at which renames were not recorded yet.
+// checkRecorded fails for a chosen instant at which renames were not recorded yet, or that is ambiguous.
 func (h directoryHistory) checkRecorded(instant namespacepb.Instant) error {
-	return checkNotBefore(instant, h.upgradedNs)
+	return cmp.Or(checkNotBefore(instant, h.upgradedNs), h.checkUnambiguous())
+}
+
+// checkUnambiguous fails if the cluster time has passed the instant of readDirectoryHistoryAt twice.
+func (h directoryHistory) checkUnambiguous() error {
+	if h.repeatedUntilNs == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w at that time, because the cluster time stepped back from %s; select a revision instead",
+		ErrHistoryIncomplete, time.Unix(0, h.repeatedUntilNs).Format(time.RFC3339))
 }
 
 func checkNotBefore(instant namespacepb.Instant, earliestNs int64) error {
@@ -186,7 +208,7 @@ func (p *pastAccessChecker) resolvePastPath(
 func (p *pastAccessChecker) lookupPastEntry(
 	ctx context.Context, name entryName, instant namespacepb.Instant,
 ) (pastEntry, error) {
-	history, err := p.client.readNameHistory(ctx, name)
+	history, err := p.client.readNameHistory(ctx, name, instant)
 	if err == nil && !history.isOutsideScope {
 		_, err = p.readPastState(ctx, newDotEntry(name.directory), instant, 0, namespacepb.AccessExecute)
 	}

@@ -53,7 +53,7 @@ func (s *pathEntrySearch) visitPath(ctx context.Context, walk pathWalk, ancestor
 	if rest == "" || isRepeated && !ancestors.start.Before(ancestors.end) {
 		return nil
 	}
-	history, err := walk.client.readNameHistory(ctx, entryName{directory, walk.components[0]})
+	history, err := walk.client.readNameHistory(ctx, entryName{directory, walk.components[0]}, namespacepb.Instant{})
 	if err != nil {
 		return err
 	}

@@ -156,13 +156,14 @@ func (t *treeRestore) resolveChosenInstant(ctx context.Context, path string) (tr
 	case at.After(time.Now()) || at.Before(time.Unix(0, 0)):
 		return treeNode{}, fmt.Errorf("the time %s is not between 1970 and now", at.Format(time.RFC3339Nano))
 	}
-	t.instant = namespacepb.Instant{TimeNs: t.options.At.UnixNano()}
+	// This machine's wall clock may be ahead, and the state at a future instant is not final.
+	t.instant = namespacepb.Instant{TimeNs: min(t.options.At.UnixNano(), t.client.core.Clock.Now())}
 	source, entry, err := t.checker.resolvePastPath(ctx, path, t.instant)
 	if t.sourceEntry = entry; err != nil || !source.state.IsDirectory() {
 		return source, err
 	}
 	// No entry has the name ".", so this reads only the instants.
-	history, err := t.client.readDirectoryHistory(ctx, entryName{source.state.GetInode(), "."})
+	history, err := t.client.readDirectoryHistoryAt(ctx, entryName{source.state.GetInode(), "."}, t.instant)
 	return source, cmp.Or(err, history.checkRecorded(t.instant), history.checkComplete(t.instant))
 }
 

@@ -197,7 +197,10 @@ func (t *treeRestore) restoreMissingPath(ctx context.Context, source treeNode, d
 func (t *treeRestore) restoreChildren(
 	ctx context.Context, source, destination treeNode, restore func(ctx context.Context, from, to treeNode) error,
 ) error {
-	history, err := t.client.readDirectoryHistory(ctx, entryName{directory: source.state.GetInode()})
+	history, err := t.client.readDirectoryHistoryAt(ctx, entryName{directory: source.state.GetInode()}, t.instant)
+	if err == nil && !t.options.At.IsZero() {
+		err = history.checkUnambiguous()
+	}
 	if err != nil {
 		return err
 	}

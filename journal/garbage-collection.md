@@ -33,3 +33,16 @@ Scans are not snapshots. The first version reported a finding if three scans agr
 A test that renamed directories between shards in a loop produced "the directory has 2 names": a rename does not change
 the ctime of the renamed inode, and three scans in a row saw it twice. While the namespace changes, scans are now repeated
 for 10 s. That makes a false report unlikely, not impossible; running fsck on a backup's cut would make it exact.
+
+## A busy shard
+
+A cycle sent each shard one `Reclaim` of 256 items per round trip, which is 64 deleted files, and marked only when all shards had drained. With 1,024
+callers that delete on one shard, each cycle was longer than the last, and no block was swept anywhere.
+
+| Option | Result |
+| --- | --- |
+| A fixed limit of 8,192 | It reclaimed 97% in a trial, but delays the few callers of a quiet shard 32 times as long, and fails at 32 times the load |
+| Mark after a timeout | Not enough alone: the shard would reclaim nothing during a mark and a sweep, which take minutes at full size |
+| 8 items per log entry since the previous `Reclaim`, a timeout, and reclaiming until the next fence | Chosen. The delay is proportional to the shard's own batches |
+
+Fences still rise only between marks, so no published cycle scans after a later fence.

@@ -32,6 +32,25 @@ names or none for a while, so the decision carries one time for all.
 Completeness is kept per inode as well as per project. A directory can change its project, and a tree that has not changed
 should stay restorable when a neighbour's history is trimmed.
 
+## Times in the order of the log
+
+Up to format 4 a change was dated by its command's time, which the proposer reads before it enters the log. Under racing renames of one file,
+32 of 13,889 name spans ended before they began, and a restore at such an instant returned the file twice.
+
+| Option | Result |
+| --- | --- |
+| Read the clock under a lock, with the proposal | Not built: it serializes proposers, and orders neither two leaders nor a decision |
+| Date a change after the record that it ends | Not built: it orders one name, but not a file and the marker that was written after it |
+| Make every command's time monotonic | Not built: one wrong clock would keep all `mtime`s in the future, as in format 1 |
+| A clock for history alone, in the shard's state | Chosen. Each entry that makes history writes one more small key |
+
+That alone left two gaps. A restore of an instant just past could read a shard before and after an entry with an earlier time, so a leader now logs an
+entry before it answers for an instant beyond its clock. And after the cluster time steps back, history stays ahead, so `--at` would return a
+tree that existed at another time; the shard records such periods, and the restore refuses them.
+
+A test that restored the present instant 150 times during renames on a cluster passed without the fix, and was dropped. The tests now set the clocks.
+Instants that format 4 recorded keep their order until they expire.
+
 ## When a deletion began
 
 The shards see single removals. The first guess was the final run of removals without a long pause. It fails the SQLite case:

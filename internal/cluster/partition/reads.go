@@ -65,6 +65,7 @@ func (r *Router) ListNameSpans(
 			all.Spans = append(all.Spans, page.Spans...)
 			if routed.Cursor = page.Cursor; len(page.Cursor) == 0 {
 				all.CompleteSinceNs, all.UpgradedNs = page.CompleteSinceNs, page.UpgradedNs
+				all.RepeatedUntilNs = page.RepeatedUntilNs
 				return all, nil
 			}
 		}
@@ -77,6 +78,7 @@ func (r *Router) ListNameSpans(
 	for _, history := range histories[1:] {
 		merged.Spans = append(merged.Spans, history.Spans...)
 		merged.CompleteSinceNs = max(merged.CompleteSinceNs, history.CompleteSinceNs)
+		merged.RepeatedUntilNs = max(merged.RepeatedUntilNs, history.RepeatedUntilNs)
 	}
 	slices.SortStableFunc(merged.Spans, func(a, b *namespacepb.NameSpan) int { return bytes.Compare(a.Name, b.Name) })
 	return merged, nil

@@ -58,19 +58,24 @@ func (l *leader) computeHorizon() (horizon ids.Epoch, holder ids.SessionID) {
 
 // runCollector runs GC cycles: on request, and otherwise periodically.
 func (l *leader) runCollector() {
-	var duration time.Duration
+	var markDuration time.Duration
 	for {
-		retention, isRequested := l.waitForNextCycle(duration)
+		retention, isRequested := l.waitForNextCycle(markDuration)
 		if !l.waitForWitnesses() {
 			return
 		}
 		l.logFailure("raise the epoch to the stamps of a lost cluster", l.raiseEpochToLostStamps())
 		start, mapVersion := time.Now(), l.getMap().GetVersion()
-		cycle, err := gc.RunCycle(l.ctx, l, l.shards, retention, l.trimHistory)
+		markStart := start
+		cycle, err := gc.RunCycle(l.ctx, l, l.shards, retention, func(ctx context.Context) error {
+			markStart = time.Now()
+			return l.trimHistory(ctx)
+		})
 		if reason, _ := l.findMissingWitnesses(l.getMap()); err == nil && reason != "" {
 			continue // A node restarted during the cycle.
 		}
-		if duration = time.Since(start); err == nil {
+		duration := time.Since(start)
+		if markDuration = time.Since(markStart); err == nil {
 			cycle.DurationNanoseconds, cycle.IsRequested = int64(duration), isRequested
 			cycle.MapVersion = mapVersion
 			_, err = l.propose(l.ctx, &controlpb.Command{
@@ -84,15 +89,15 @@ func (l *leader) runCollector() {
 		}
 		l.gcFailure.Store(new(err.Error()))
 		l.logFailure("run a GC cycle", err)
-		duration = 0
+		markDuration = 0
 		ctxtime.Sleep(l.ctx, time.Second)
 	}
 }
 
 // waitForNextCycle returns the retention of the next cycle once that is due or
-// the term ends. The pause is at least lastDuration, so that automatic marking
+// the term ends. The pause is at least markDuration, so that automatic marking
 // runs at most half of the time.
-func (l *leader) waitForNextCycle(lastDuration time.Duration) (retention time.Duration, isRequested bool) {
+func (l *leader) waitForNextCycle(markDuration time.Duration) (retention time.Duration, isRequested bool) {
 	start, lastProbe := time.Now(), time.Now()
 	for {
 		select {
@@ -103,7 +108,7 @@ func (l *leader) waitForNextCycle(lastDuration time.Duration) (retention time.Du
 		case <-time.After(min(tickInterval, l.policy.GCInterval)):
 		}
 		current := l.getHealth()
-		retention, pause := l.policy.Retention, max(l.policy.GCInterval, lastDuration)
+		retention, pause := l.policy.Retention, max(l.policy.GCInterval, markDuration)
 		isItemTrimDue := l.history.isItemTrimDue(current.clusterMap.GetIsMetadataFull(), l.getElapsed())
 		if l.history.observeSpace(current, l.getElapsed()) || isItemTrimDue {
 			pause = min(pause, lowSpaceInterval)
@@ -112,7 +117,7 @@ func (l *leader) waitForNextCycle(lastDuration time.Duration) (retention time.Du
 		sweepWait := min(10*pause, maxSweepWait)
 		cycle := l.state.view.Load().cycle
 		if current.isAuditDue(cycle) {
-			pause = lastDuration
+			pause = markDuration
 		}
 		isSwept := current.findUnswept(cycle.GetEpoch()) == nil
 		if paused := time.Since(start); paused >= pause && (isSwept || paused >= sweepWait) {
@@ -159,7 +164,8 @@ func (l *leader) pollCollection(
 			response.WaitingFor = fmt.Sprintf("the sweep of storage node %s", node.GetName())
 			return node == nil
 		}
-		if cycle.GetHorizon() >= request.Horizon && cycle.GetRetentionNanoseconds() <= int64(retention) {
+		if cycle.GetHorizon() >= request.Horizon && cycle.GetRetentionNanoseconds() <= int64(retention) &&
+			!cycle.GetHasBacklog() {
 			return true
 		}
 		response.WaitingFor = l.describeCycleDelay()

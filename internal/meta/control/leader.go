@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -74,6 +75,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		gcRequests:   make(chan time.Duration),
 	}
 	l.shards.leaderID, l.shards.getElapsed = mathrand.Uint64(), l.getElapsed
+	l.shards.Reclaimer = gc.NewReclaimer(ctx, l.shards.sendReclaim, reclaimTimeout)
 	for s.view.Load().clusterMap == nil {
 		err := l.bootstrapCluster(s.options.InitialLayout)
 		l.logFailure("log the first cluster map", err)

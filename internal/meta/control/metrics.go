@@ -114,6 +114,7 @@ func (m *metrics) recordCycle(duration time.Duration, err error) {
 
 // Describe implements prometheus.Collector.
 func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- backlogGauge
 	for _, gauge := range statusGauges {
 		descriptions <- gauge.description
 	}
@@ -122,6 +123,7 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	if current := m.service.leader.Load(); current != nil {
+		samples <- current.measureReclaimBacklog()
 		status := current.buildStatus()
 		for _, gauge := range statusGauges {
 			samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue,

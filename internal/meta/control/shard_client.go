@@ -7,6 +7,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
@@ -19,6 +20,7 @@ const (
 
 // shardClient calls the leaders of the shards. It implements gc.Shards, treerepair.Shards and SessionShards.
 type shardClient struct {
+	*gc.Reclaimer
 	client *controlclient.Client
 	// leaderID and getElapsed give the control leader's uptime, by which history ages. The id is
 	// random, because the Raft terms of a restored cluster repeat those of the lost one.
@@ -33,16 +35,19 @@ func (c *shardClient) ForEach(ctx context.Context, step func(context.Context, id
 }
 
 func (c *shardClient) AdvanceEpoch(ctx context.Context, shard ids.GroupID, epoch, fence ids.Epoch) error {
+	if fence != 0 {
+		c.StopShard(shard)
+	}
 	request := &namespacepb.AdvanceEpochRequest{Group: uint32(shard), Epoch: uint64(epoch), Fence: uint64(fence)}
 	_, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.AdvanceEpoch, request)
 	return err
 }
 
-func (c *shardClient) Reclaim(ctx context.Context, shard ids.GroupID, retention time.Duration) (bool, error) {
-	request := &namespacepb.ReclaimRequest{Group: uint32(shard), RetentionNs: int64(retention)}
+func (c *shardClient) sendReclaim(
+	ctx context.Context, request *namespacepb.ReclaimRequest,
+) (*namespacepb.ReclaimResponse, error) {
 	request.Uptime = &namespacepb.LeaderUptime{Term: c.leaderID, ElapsedNs: int64(c.getElapsed())}
-	response, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.Reclaim, request)
-	return response.GetMore(), err
+	return leaderclient.Call(ctx, c.client.Router(), ids.GroupID(request.Group), namespacepb.Reclaim, request)
 }
 
 func (c *shardClient) BuildMarks(

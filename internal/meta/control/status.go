@@ -46,6 +46,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 	l.checkClusterVersion(&problems, current.clusterMap)
 	problems.checkDrains(slices.Concat(status.MetadataNodes, status.StorageNodes))
 	l.checkHistory(&problems, current)
+	l.checkReclaimBacklog(&problems)
 	if failure := l.gcFailure.Load(); failure != nil {
 		problems.addWarning("the last GC cycle failed: "+*failure,
 			"cycles are retried; check the metadata nodes if this persists")

@@ -11,6 +11,7 @@ package gc
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -37,8 +38,8 @@ type Shards interface {
 	ForEach(ctx context.Context, step func(context.Context, ids.GroupID) error) error
 	// AdvanceEpoch logs that the shard's epoch and fence are at least these.
 	AdvanceEpoch(ctx context.Context, shard ids.GroupID, epoch, fence ids.Epoch) error
-	// Reclaim logs the deletion of some of the versions that retired below the
-	// fence, and reports whether more remain (G3).
+	// Reclaim logs the deletion of the versions that retired below the fence (G3). It
+	// takes a bounded time, and reports whether more remain.
 	Reclaim(ctx context.Context, shard ids.GroupID, retention time.Duration) (more bool, err error)
 	// BuildMarks lists the hashes in a snapshot whose fence is at least horizon.
 	BuildMarks(ctx context.Context, shard ids.GroupID, epoch, horizon ids.Epoch) (*controlpb.ShardMarks, error)
@@ -62,10 +63,11 @@ func RunCycle(
 		return nil, fmt.Errorf("log the horizon of epoch %d: %w", epoch, err)
 	}
 
+	hasBacklog := make([]bool, shards.Count())
 	err = shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		err := shards.AdvanceEpoch(ctx, shard, epoch, horizon)
-		for more := true; more && err == nil; {
-			more, err = shards.Reclaim(ctx, shard, retention)
+		if err == nil {
+			hasBacklog[shard-1], err = shards.Reclaim(ctx, shard, retention)
 		}
 		return err
 	})
@@ -86,6 +88,7 @@ func RunCycle(
 	}
 	return &controlpb.GCCycle{
 		Epoch: uint64(epoch), Horizon: uint64(horizon), Shards: marks, RetentionNanoseconds: int64(retention),
+		HasBacklog: slices.Contains(hasBacklog, true),
 	}, nil
 }
 

@@ -50,8 +50,7 @@ func (c *recordingCluster) AdvanceEpoch(_ context.Context, shard ids.GroupID, ep
 }
 
 func (c *recordingCluster) Reclaim(_ context.Context, shard ids.GroupID, _ time.Duration) (bool, error) {
-	isFirstCall := c.steps[len(c.steps)-1] != fmt.Sprintf("%d: reclaim", shard)
-	return shard == 1 && isFirstCall, c.recordStep("%d: reclaim", shard)
+	return shard == 1, c.recordStep("%d: reclaim", shard)
 }
 
 func (c *recordingCluster) BuildMarks(
@@ -64,7 +63,7 @@ func (c *recordingCluster) trimHistory(context.Context) error { return c.recordS
 
 var expectedSteps = []string{
 	"1: epoch 8, fence 0", "2: epoch 8, fence 0", "sessions: epoch 8", "horizon",
-	"1: epoch 8, fence 5", "1: reclaim", "1: reclaim", "2: epoch 8, fence 5", "2: reclaim",
+	"1: epoch 8, fence 5", "1: reclaim", "2: epoch 8, fence 5", "2: reclaim",
 	"trim", "1: mark at 5", "2: mark at 5",
 }
 
@@ -76,6 +75,7 @@ func TestCycleAdvancesShardsFirstAndFencesBeforeMarking(t *testing.T) {
 	require.EqualValues(t, 8, cycle.Epoch)
 	require.EqualValues(t, 5, cycle.Horizon)
 	require.EqualValues(t, 2, cycle.Shards[1].ShardId)
+	require.True(t, cycle.HasBacklog)
 }
 
 func TestG2FailedStepPublishesNoCycle(t *testing.T) {

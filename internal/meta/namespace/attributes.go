@@ -102,7 +102,7 @@ func (e *execution) setXattr(inode *shardpb.InodeRecord, set *namespacepb.SetXat
 		attributes.XattrCount++
 	}
 	if e.isAtLeast(version.Format3) {
-		inode.XattrSetNs = e.now
+		inode.XattrSetNs = e.getHistoryTime()
 	}
 	return e.batch.Set(xattrKey, set.Value, nil)
 }

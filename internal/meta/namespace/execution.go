@@ -33,6 +33,8 @@ type execution struct {
 	now   int64
 	// decisionNs is the time of the decision that is being resolved, or 0.
 	decisionNs int64
+	// historyNs is the instant of the command's own changes, or 0 before the first.
+	historyNs int64
 
 	caller      *namespacepb.Caller
 	session     ids.SessionID
@@ -40,6 +42,8 @@ type execution struct {
 	plan        plan
 	// keepsTimestamps is set while steps that will be aborted are prepared.
 	keepsTimestamps bool
+	// reclaimLimit is the result of getReclaimLimit during a Reclaim command.
+	reclaimLimit int
 
 	// entries are the entry records that the command's checks have read.
 	entries []loadedEntry
@@ -47,6 +51,8 @@ type execution struct {
 	dirtyInodes []*shardpb.InodeRecord
 	dirtySlots  []ids.Slot
 	retired     [queueCount][]*shardpb.RetiredItem
+
+	hasAdvancedHistoryClock bool
 
 	result Result
 }
@@ -92,6 +98,9 @@ func (e *execution) execute(command *shardpb.Command) error {
 		return e.endSessions(action.EndSessions, command.ResumeKey)
 	case *shardpb.Command_RepairTimes:
 		return e.repairTimes(action.RepairTimes)
+	case *shardpb.Command_AdvanceHistoryClock:
+		e.advanceHistoryClock(e.now)
+		return nil
 	case *shardpb.Command_Reclaim:
 		return e.reclaim(action.Reclaim)
 	case *shardpb.Command_SetQuota:
@@ -149,7 +158,7 @@ func (e *execution) flush() error {
 			return err
 		}
 	}
-	return e.flushRetirements()
+	return errors.Join(e.flushHistoryClock(), e.flushRetirements())
 }
 
 func (e *execution) initialize(initialize *shardpb.Initialize) error {

@@ -91,6 +91,11 @@ func (r Reader) ListNameSpans(request *namespacepb.ListNameSpansRequest) (*names
 	if position != nil {
 		response.Cursor = append([]byte{byte(currentTable)}, position...)
 	}
+	clock, err := r.ReadHistoryClock()
+	if err != nil {
+		return nil, err
+	}
+	response.RepeatedUntilNs = findRepeatedPeriod(clock, request.TimeNs).GetEndNs()
 	response.CompleteSinceNs, err = r.readCompleteSince(directory)
 	return response, err
 }

@@ -149,7 +149,7 @@ func (e *execution) expireHistory(retentionNs int64) error {
 			history.DiscardedBytes, history.DiscardedItemCount, history.DiscardedClockNs = 0, 0, 0
 		}
 		for history.OldestIndex != 0 && isExpired(history.OldestClockNs) {
-			if e.result.Reclaim.More = visitedCount >= maxReclaimItems; e.result.Reclaim.More {
+			if e.result.Reclaim.More = visitedCount >= e.reclaimLimit; e.result.Reclaim.More {
 				break
 			}
 			itemCount, err := e.reclaimOldestBatch(history, func() bool { return true })

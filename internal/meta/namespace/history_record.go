@@ -32,16 +32,6 @@ func (space keyspace) makeItemKey(item *shardpb.RetiredItem) key {
 	}
 }
 
-// getHistoryTime returns the instant at which the current change takes effect in
-// history, or 0 under Format1. All shards of a transaction use the same instant,
-// so a renamed inode never has both names or neither.
-func (e *execution) getHistoryTime() int64 {
-	if !e.isAtLeast(version.Format2) {
-		return 0
-	}
-	return cmp.Or(e.decisionNs, e.now)
-}
-
 // addHistoryItem queues an item of inode for the end of its retention.
 func (e *execution) addHistoryItem(inode *shardpb.InodeRecord, item *shardpb.RetiredItem, byteCount uint64) {
 	item.Inode = inode.Attributes.Inode
@@ -160,7 +150,8 @@ func (e *execution) retireNewest(inode *shardpb.InodeRecord, edit versionEdit, r
 	case edit.extendsNewest:
 		return cmp.Or(e.retireAttributes(inode), e.retireTransientVersion(inode, replaced))
 	}
-	replaced.MtimeNs, replaced.ReplacedNs, replaced.IsReplacedAfterUpgrade = attributes.MtimeNs, e.now, isUpgraded
+	replaced.MtimeNs, replaced.IsReplacedAfterUpgrade = attributes.MtimeNs, isUpgraded
+	replaced.ReplacedNs = cmp.Or(e.getHistoryTime(), e.now)
 	e.addHistoryItem(inode, &shardpb.RetiredItem{Version: replaced.Number}, estimateUnsharedBytes(inode, edit, root))
 	return e.writeRetiredVersion(inode, replaced)
 }

@@ -120,6 +120,7 @@ func (e *execution) resolveAll(decisions []*shardpb.Decision) error {
 func (e *execution) resolve(decision *shardpb.Decision) error {
 	id := decision.Transaction.GetID()
 	e.decisionNs = decision.TimeNs
+	e.advanceHistoryClock(decision.TimeNs)
 	for _, intent := range e.machine.mu.intents[id] {
 		isCommitted := slices.ContainsFunc(decision.Committed, func(committed *shardpb.IntentID) bool {
 			return ids.GroupID(committed.Group) == e.machine.group && committed.Index == intent.Index

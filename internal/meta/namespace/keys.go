@@ -19,6 +19,7 @@ const (
 	tableHistoryBatch    table = 'B' // project, log index
 	tableProjectHistory  table = 'H' // project
 	tablePartitionLayout table = 'P' // directory
+	tableHistoryClock    table = 'T'
 	tableHeldBlock       table = 'b' // inode, session, hold id, hash
 	tableSlot            table = 'c' // slot
 	tableDeletedEntry    table = 'd' // directory, name, 0, log index

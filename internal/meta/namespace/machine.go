@@ -58,6 +58,10 @@ type Machine struct {
 	names     nameFilter
 	slots     map[ids.Slot]*shardpb.SlotRecord
 
+	// historyClock belongs to Load and Apply, which copy its LatestNs to latestHistoryNs.
+	historyClock    *shardpb.HistoryClock
+	latestHistoryNs atomic.Int64
+
 	entryChanges entryChanges
 	changeLogs   changeLogs
 	locks        lockIndex
@@ -134,6 +138,10 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	m.sequences.removeAll()
 	m.changeLogs.removeAll()
 	m.slots = make(map[ids.Slot]*shardpb.SlotRecord)
+	if m.historyClock, err = m.NewReader(reader).ReadHistoryClock(); err != nil {
+		return err
+	}
+	m.latestHistoryNs.Store(m.historyClock.LatestNs)
 
 	m.mu.Lock()
 	defer m.mu.Unlock()

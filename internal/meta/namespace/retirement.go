@@ -21,8 +21,22 @@ const (
 	queueCount
 )
 
-// maxReclaimItems bounds how long one Reclaim command delays the shard's log.
-const maxReclaimItems = 256
+const (
+	// minReclaimItems and maxReclaimItems bound how long one Reclaim command delays an idle and a busy shard's log.
+	minReclaimItems = 256
+	maxReclaimItems = 1 << 15
+	// reclaimItemsPerEntry exceeds the work that a mutation causes: up to three items, which each pass two queues.
+	reclaimItemsPerEntry = 8
+)
+
+// getReclaimLimit returns the number of items after which request stops at each queue. It grows with the entries that
+// the shard has logged since the previous request, so that reclaiming outruns the callers that delete.
+func (e *execution) getReclaimLimit(request *namespacepb.ReclaimRequest) int {
+	if request.PreviousLogIndex == 0 || request.PreviousLogIndex > e.index || !e.isAtLeast(version.Format5) {
+		return minReclaimItems
+	}
+	return int(min(max((e.index-request.PreviousLogIndex)*reclaimItemsPerEntry, minReclaimItems), maxReclaimItems))
+}
 
 // retireTransientVersion keeps a version only for the handles that have it open.
 func (e *execution) retireTransientVersion(inode *shardpb.InodeRecord, retired *shardpb.VersionRecord) error {
@@ -67,7 +81,7 @@ func (e *execution) advanceEpoch(request *namespacepb.AdvanceEpochRequest) error
 // reclaim deletes items that retired at an epoch below the fence (G3). Any
 // session that could have opened one has since closed it or recorded a hold.
 func (e *execution) reclaim(request *namespacepb.ReclaimRequest) error {
-	e.result.Reclaim = &namespacepb.ReclaimResponse{}
+	e.result.Reclaim, e.reclaimLimit = &namespacepb.ReclaimResponse{LogIndex: e.index}, e.getReclaimLimit(request)
 	if request.Trim != nil && e.isAtLeast(version.Format2) {
 		return e.trimHistory(request.Trim)
 	}
@@ -111,7 +125,7 @@ func (e *execution) drainQueue(
 		if retirement.Epoch >= e.shard.Fence || (retentionNs > 0 && e.now-retirement.TimeNs < retentionNs) {
 			return errStopScan
 		}
-		if visitedCount >= maxReclaimItems {
+		if visitedCount >= e.reclaimLimit {
 			e.result.Reclaim.More = true
 			return errStopScan
 		}

@@ -23,6 +23,8 @@ type handler[Request, Response any] func(l *leader, ctx context.Context, request
 // replica may have been deleted after ReadIndex, and then every key reads as absent.
 func (handle handler[Request, Response]) serve(ctx context.Context, l *leader, request *Request) (*Response, error) {
 	response, err := handle(l, ctx, request)
+	// The reply carries the clock, so that history dates the caller's next change later on every shard.
+	l.service.options.Endpoint.Clock.Observe(l.GetLatestHistoryTime())
 	if status := l.group.GetStatus(); (!status.IsLeader || status.Term != l.term) && !fserr.Is(err, fserr.NotLeader) {
 		return nil, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call", l.term, l.group.GetID())
 	}
@@ -122,9 +124,11 @@ func (s *Service) registerClientMethods() {
 	registerHandler(s, "list_deleted", namespacepb.ListDeleted,
 		routeByInode((*namespacepb.ListDeletedRequest).GetDirectory), (*leader).listDeleted)
 	registerHandler(s, "list_name_spans", namespacepb.ListNameSpans,
-		routeByInode((*namespacepb.ListNameSpansRequest).GetDirectory), serveRead(namespace.Reader.ListNameSpans))
+		routeByInode((*namespacepb.ListNameSpansRequest).GetDirectory),
+		serveHistoryRead((*namespacepb.ListNameSpansRequest).GetTimeNs, namespace.Reader.ListNameSpans))
 	registerHandler(s, "get_past_inode", namespacepb.GetPastInode,
-		routeByInode((*namespacepb.GetPastInodeRequest).GetInode), serveRead(namespace.Reader.GetPastInode))
+		routeByInode((*namespacepb.GetPastInodeRequest).GetInode),
+		serveHistoryRead((*namespacepb.GetPastInodeRequest).GetTimeNs, namespace.Reader.GetPastInode))
 	registerHandler(s, "get_usage", namespacepb.GetUsage,
 		routeByGroup((*namespacepb.GetUsageRequest).GetGroup), (*leader).getUsage)
 	registerHandler(s, "reserve", namespacepb.Reserve,

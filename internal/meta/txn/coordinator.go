@@ -248,6 +248,7 @@ func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, e
 		c.setSourceHint(source)
 	}
 	c.mutation.ExpectsRefusal = c.mutation.ExpectsRefusal || expectsRefusal
+	c.mutation.PreparedNs = max(c.mutation.PreparedNs, response.TimeNs)
 	c.mutation.Intents = append(c.mutation.Intents, &shardpb.IntentID{Group: request.Group, Index: response.Index})
 	for _, prepared := range response.Steps {
 		if move := prepared.Step.GetMoveDirectory(); move != nil && prepared.Failure == nil && !prepared.IsLeaf {

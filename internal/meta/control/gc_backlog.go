@@ -1,0 +1,34 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// reclaimTimeout is how long a cycle waits for a shard to reclaim, before the other shards' garbage is swept.
+const reclaimTimeout = 10 * time.Second
+
+var backlogGauge = prometheus.NewDesc(metricPrefix+"gc_backlog_seconds",
+	"Longest time for which a shard has been reclaiming without catching up, or 0.", nil, nil)
+
+func (l *leader) checkReclaimBacklog(problems *problemList) {
+	var shards []string
+	starts := l.shards.GetBacklogStarts()
+	for _, shard := range slices.Sorted(maps.Keys(starts)) {
+		shards = append(shards, fmt.Sprintf("%d (for %s)", shard, time.Since(starts[shard]).Round(time.Second)))
+	}
+	reportNames(problems.addWarning, "garbage collection has a backlog on shards", shards,
+		"their deleted files free space late; check the load of the metadata nodes if this persists")
+}
+
+func (l *leader) measureReclaimBacklog() prometheus.Metric {
+	var longest time.Duration
+	for _, start := range l.shards.GetBacklogStarts() {
+		longest = max(longest, time.Since(start))
+	}
+	return prometheus.MustNewConstMetric(backlogGauge, prometheus.GaugeValue, longest.Seconds())
+}

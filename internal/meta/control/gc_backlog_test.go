@@ -1,0 +1,31 @@
+package control
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/meta/gc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+func TestStatusNamesShardWithReclaimBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := func(ctx context.Context, _ *namespacepb.ReclaimRequest) (*namespacepb.ReclaimResponse, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		l := &leader{shards: &shardClient{Reclaimer: gc.NewReclaimer(t.Context(), call, reclaimTimeout)}}
+		_, err := l.shards.Reclaim(t.Context(), 3, 0)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+
+		var problems problemList
+		l.checkReclaimBacklog(&problems)
+		require.Len(t, problems, 1)
+		require.Equal(t, "garbage collection has a backlog on shards: 3 (for 15s)", problems[0].Description)
+	})
+}
