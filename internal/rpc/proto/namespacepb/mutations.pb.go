@@ -33,7 +33,7 @@ type CommitMode int32
 
 const (
 	// The new version is base_version, cut at keep_size, overwritten by extents
-	// and resized to size. It replaces the newest version whatever that is (F2).
+	// and resized to size. It replaces the newest version, subject to Commit.save (F2).
 	// With no edits and an old base_version it restores that version.
 	CommitMode_COMMIT_MODE_REPLACE CommitMode = 0
 	// The same edits, applied to the newest version: truncate by path.
@@ -82,6 +82,64 @@ func (x CommitMode) Number() protoreflect.EnumNumber {
 // Deprecated: Use CommitMode.Descriptor instead.
 func (CommitMode) EnumDescriptor() ([]byte, []int) {
 	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{0}
+}
+
+// SaveKind says what a save does with the versions that other sessions have published since its base.
+type SaveKind int32
+
+const (
+	// It merges if it and those versions only filled disjoint holes or ranges past the end. Otherwise it gives EBUSY.
+	SaveKind_SAVE_KIND_UPDATE SaveKind = 0
+	// The writer used O_TRUNC, or truncated a nonempty file to 0. The save replaces those versions.
+	SaveKind_SAVE_KIND_REWRITE SaveKind = 1
+	// The writer overwrote all of a nonempty file. The save replaces those versions, unless they only filled ranges
+	// beyond its own extension of the file. Then it gives EBUSY.
+	SaveKind_SAVE_KIND_OVERWRITE SaveKind = 2
+	// The writer only set the size of a new file. The save merges with any version.
+	SaveKind_SAVE_KIND_PRESIZE SaveKind = 3
+)
+
+// Enum value maps for SaveKind.
+var (
+	SaveKind_name = map[int32]string{
+		0: "SAVE_KIND_UPDATE",
+		1: "SAVE_KIND_REWRITE",
+		2: "SAVE_KIND_OVERWRITE",
+		3: "SAVE_KIND_PRESIZE",
+	}
+	SaveKind_value = map[string]int32{
+		"SAVE_KIND_UPDATE":    0,
+		"SAVE_KIND_REWRITE":   1,
+		"SAVE_KIND_OVERWRITE": 2,
+		"SAVE_KIND_PRESIZE":   3,
+	}
+)
+
+func (x SaveKind) Enum() *SaveKind {
+	p := new(SaveKind)
+	*p = x
+	return p
+}
+
+func (x SaveKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SaveKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_namespacepb_mutations_proto_enumTypes[1].Descriptor()
+}
+
+func (SaveKind) Type() protoreflect.EnumType {
+	return &file_namespacepb_mutations_proto_enumTypes[1]
+}
+
+func (x SaveKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SaveKind.Descriptor instead.
+func (SaveKind) EnumDescriptor() ([]byte, []int) {
+	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{1}
 }
 
 type MutateRequest struct {
@@ -349,9 +407,9 @@ type MutateResponse struct {
 	ReplacedAttributes *Attributes `protobuf:"bytes,7,opt,name=replaced_attributes,json=replacedAttributes,proto3" json:"replaced_attributes,omitempty"`
 	// Commit: the number of the version that was the newest before it.
 	PreviousVersion uint64 `protobuf:"varint,8,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
-	// Commit with is_locked_range: the edits were applied to previous_version.
+	// Commit with is_locked_range or save: the edits were applied to previous_version.
 	IsMerged bool `protobuf:"varint,9,opt,name=is_merged,json=isMerged,proto3" json:"is_merged,omitempty"`
-	// Commit: it kept bytes of an older base, so the changes of previous_version are lost.
+	// Commit: it has missed previous_version, whose changes are lost.
 	DiscardsSave bool `protobuf:"varint,10,opt,name=discards_save,json=discardsSave,proto3" json:"discards_save,omitempty"`
 	// Not a part of the stored result.
 	Lease         *LeaseUpdate `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -942,7 +1000,7 @@ func (x *SetAttributes) GetChanges() *AttributeChanges {
 // Commit publishes a whole new version of a regular file.
 //
 // Errors: NotFound if base_version was reclaimed, ESTALE if the inode was,
-// EDQUOT, EFBIG, and Fenced (G1) if an extent has a stamp below the shard's fence
+// EDQUOT, EFBIG, EBUSY (SaveKind), and Fenced (G1) if an extent has a stamp below the shard's fence
 // and its hash is neither in the hold hold_id nor in the base version at an
 // overlapping offset. After Fenced, stamp the blocks again and send a new mutation.
 type Commit struct {
@@ -997,7 +1055,13 @@ type Commit struct {
 	MinMergedSize *uint64 `protobuf:"varint,18,opt,name=min_merged_size,json=minMergedSize,proto3,oneof" json:"min_merged_size,omitempty"`
 	// If present, from format 4 on: the commit fails with EAGAIN if it has missed a later version than this, unless it
 	// is an append that has missed only appends, or a commit of locked ranges that is merged.
-	KnownVersion  *uint64 `protobuf:"varint,25,opt,name=known_version,json=knownVersion,proto3,oneof" json:"known_version,omitempty"`
+	KnownVersion *uint64 `protobuf:"varint,25,opt,name=known_version,json=knownVersion,proto3,oneof" json:"known_version,omitempty"`
+	// Replace only, from format 5 on. Each commit of a save has the same value. Without it, a commit that has missed
+	// a version merges only by is_locked_range, and otherwise replaces that version.
+	Save *Save `protobuf:"bytes,40,opt,name=save,proto3" json:"save,omitempty"`
+	// From format 5 on, if not 0: the time of the last write, and the statement that no other unprivileged user than the
+	// caller has written. If the caller owns the file, the set-id bits of a later chmod stay.
+	LastWriteNs   int64 `protobuf:"fixed64,41,opt,name=last_write_ns,json=lastWriteNs,proto3" json:"last_write_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,6 +1229,109 @@ func (x *Commit) GetKnownVersion() uint64 {
 	return 0
 }
 
+func (x *Commit) GetSave() *Save {
+	if x != nil {
+		return x.Save
+	}
+	return nil
+}
+
+func (x *Commit) GetLastWriteNs() int64 {
+	if x != nil {
+		return x.LastWriteNs
+	}
+	return 0
+}
+
+// Save describes the working copy from which one or more commits come.
+type Save struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  SaveKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=vulcan.namespace.SaveKind" json:"kind,omitempty"`
+	// The published version of the working copy and its size, even if none of its bytes remain.
+	BaseVersion uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	BaseSize    uint64 `protobuf:"varint,3,opt,name=base_size,json=baseSize,proto3" json:"base_size,omitempty"`
+	// The writer has written all bytes below this offset. It is 0 if any byte of the base remains.
+	WrittenPrefixSize uint64 `protobuf:"varint,4,opt,name=written_prefix_size,json=writtenPrefixSize,proto3" json:"written_prefix_size,omitempty"`
+	// The bytes of the extents that only repeat data of the base, in better blocks.
+	RepackedBytes uint64 `protobuf:"varint,5,opt,name=repacked_bytes,json=repackedBytes,proto3" json:"repacked_bytes,omitempty"`
+	// The size is that of a truncation that did not extend the file, so the save merges with no longer version.
+	HasExactSize  bool `protobuf:"varint,6,opt,name=has_exact_size,json=hasExactSize,proto3" json:"has_exact_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Save) Reset() {
+	*x = Save{}
+	mi := &file_namespacepb_mutations_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Save) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Save) ProtoMessage() {}
+
+func (x *Save) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_mutations_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Save.ProtoReflect.Descriptor instead.
+func (*Save) Descriptor() ([]byte, []int) {
+	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Save) GetKind() SaveKind {
+	if x != nil {
+		return x.Kind
+	}
+	return SaveKind_SAVE_KIND_UPDATE
+}
+
+func (x *Save) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *Save) GetBaseSize() uint64 {
+	if x != nil {
+		return x.BaseSize
+	}
+	return 0
+}
+
+func (x *Save) GetWrittenPrefixSize() uint64 {
+	if x != nil {
+		return x.WrittenPrefixSize
+	}
+	return 0
+}
+
+func (x *Save) GetRepackedBytes() uint64 {
+	if x != nil {
+		return x.RepackedBytes
+	}
+	return 0
+}
+
+func (x *Save) GetHasExactSize() bool {
+	if x != nil {
+		return x.HasExactSize
+	}
+	return false
+}
+
 // UpdateHold creates, changes or releases a hold of the session, which keeps the
 // inode, some versions and some uploaded blocks from garbage collection. It fails
 // as a whole with Fenced if a new block's stamp is below the fence, NotFound if a
@@ -1191,7 +1358,7 @@ type UpdateHold struct {
 
 func (x *UpdateHold) Reset() {
 	*x = UpdateHold{}
-	mi := &file_namespacepb_mutations_proto_msgTypes[8]
+	mi := &file_namespacepb_mutations_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1370,7 @@ func (x *UpdateHold) String() string {
 func (*UpdateHold) ProtoMessage() {}
 
 func (x *UpdateHold) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_mutations_proto_msgTypes[8]
+	mi := &file_namespacepb_mutations_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1383,7 @@ func (x *UpdateHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHold.ProtoReflect.Descriptor instead.
 func (*UpdateHold) Descriptor() ([]byte, []int) {
-	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateHold) GetInode() uint64 {
@@ -1278,7 +1445,7 @@ type StampedBlock struct {
 
 func (x *StampedBlock) Reset() {
 	*x = StampedBlock{}
-	mi := &file_namespacepb_mutations_proto_msgTypes[9]
+	mi := &file_namespacepb_mutations_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1457,7 @@ func (x *StampedBlock) String() string {
 func (*StampedBlock) ProtoMessage() {}
 
 func (x *StampedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_mutations_proto_msgTypes[9]
+	mi := &file_namespacepb_mutations_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1470,7 @@ func (x *StampedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampedBlock.ProtoReflect.Descriptor instead.
 func (*StampedBlock) Descriptor() ([]byte, []int) {
-	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StampedBlock) GetHash() []byte {
@@ -1338,7 +1505,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_namespacepb_mutations_proto_msgTypes[10]
+	mi := &file_namespacepb_mutations_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1517,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_mutations_proto_msgTypes[10]
+	mi := &file_namespacepb_mutations_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1530,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{10}
+	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetXattr) GetInode() uint64 {
@@ -1420,7 +1587,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_namespacepb_mutations_proto_msgTypes[11]
+	mi := &file_namespacepb_mutations_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1599,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_mutations_proto_msgTypes[11]
+	mi := &file_namespacepb_mutations_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1612,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetLock) GetInode() uint64 {
@@ -1474,7 +1641,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_namespacepb_mutations_proto_msgTypes[12]
+	mi := &file_namespacepb_mutations_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1653,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_mutations_proto_msgTypes[12]
+	mi := &file_namespacepb_mutations_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1666,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{12}
+	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cancel) GetInode() uint64 {
@@ -1586,7 +1753,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x14records_both_sources\x18\x15 \x01(\bR\x12recordsBothSources\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
-	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\xc1\x06\n" +
+	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\x91\a\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x120\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1c.vulcan.namespace.CommitModeR\x04mode\x12!\n" +
@@ -1607,12 +1774,21 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\bctime_ns\x18\x10 \x01(\x10R\actimeNs\x12,\n" +
 	"\x12is_mtime_tentative\x18\x11 \x01(\bR\x10isMtimeTentative\x12+\n" +
 	"\x0fmin_merged_size\x18\x12 \x01(\x04H\x02R\rminMergedSize\x88\x01\x01\x12(\n" +
-	"\rknown_version\x18\x19 \x01(\x04H\x03R\fknownVersion\x88\x01\x01B\f\n" +
+	"\rknown_version\x18\x19 \x01(\x04H\x03R\fknownVersion\x88\x01\x01\x12*\n" +
+	"\x04save\x18( \x01(\v2\x16.vulcan.namespace.SaveR\x04save\x12\"\n" +
+	"\rlast_write_ns\x18) \x01(\x10R\vlastWriteNsB\f\n" +
 	"\n" +
 	"_keep_sizeB\x13\n" +
 	"\x11_expected_versionB\x12\n" +
 	"\x10_min_merged_sizeB\x10\n" +
-	"\x0e_known_version\"\xf8\x01\n" +
+	"\x0e_known_version\"\xf3\x01\n" +
+	"\x04Save\x12.\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1a.vulcan.namespace.SaveKindR\x04kind\x12!\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12\x1b\n" +
+	"\tbase_size\x18\x03 \x01(\x04R\bbaseSize\x12.\n" +
+	"\x13written_prefix_size\x18\x04 \x01(\x04R\x11writtenPrefixSize\x12%\n" +
+	"\x0erepacked_bytes\x18\x05 \x01(\x04R\rrepackedBytes\x12$\n" +
+	"\x0ehas_exact_size\x18\x06 \x01(\bR\fhasExactSize\"\xf8\x01\n" +
 	"\n" +
 	"UpdateHold\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x17\n" +
@@ -1644,7 +1820,12 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"CommitMode\x12\x17\n" +
 	"\x13COMMIT_MODE_REPLACE\x10\x00\x12\x1b\n" +
 	"\x17COMMIT_MODE_EDIT_NEWEST\x10\x01\x12\x16\n" +
-	"\x12COMMIT_MODE_APPEND\x10\x02B<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
+	"\x12COMMIT_MODE_APPEND\x10\x02*g\n" +
+	"\bSaveKind\x12\x14\n" +
+	"\x10SAVE_KIND_UPDATE\x10\x00\x12\x15\n" +
+	"\x11SAVE_KIND_REWRITE\x10\x01\x12\x17\n" +
+	"\x13SAVE_KIND_OVERWRITE\x10\x02\x12\x15\n" +
+	"\x11SAVE_KIND_PRESIZE\x10\x03B<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_mutations_proto_rawDescOnce sync.Once
@@ -1658,74 +1839,78 @@ func file_namespacepb_mutations_proto_rawDescGZIP() []byte {
 	return file_namespacepb_mutations_proto_rawDescData
 }
 
-var file_namespacepb_mutations_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_mutations_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_namespacepb_mutations_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_namespacepb_mutations_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_namespacepb_mutations_proto_goTypes = []any{
 	(CommitMode)(0),          // 0: vulcan.namespace.CommitMode
-	(*MutateRequest)(nil),    // 1: vulcan.namespace.MutateRequest
-	(*MutateResponse)(nil),   // 2: vulcan.namespace.MutateResponse
-	(*Create)(nil),           // 3: vulcan.namespace.Create
-	(*Link)(nil),             // 4: vulcan.namespace.Link
-	(*Remove)(nil),           // 5: vulcan.namespace.Remove
-	(*Rename)(nil),           // 6: vulcan.namespace.Rename
-	(*SetAttributes)(nil),    // 7: vulcan.namespace.SetAttributes
-	(*Commit)(nil),           // 8: vulcan.namespace.Commit
-	(*UpdateHold)(nil),       // 9: vulcan.namespace.UpdateHold
-	(*StampedBlock)(nil),     // 10: vulcan.namespace.StampedBlock
-	(*SetXattr)(nil),         // 11: vulcan.namespace.SetXattr
-	(*SetLock)(nil),          // 12: vulcan.namespace.SetLock
-	(*Cancel)(nil),           // 13: vulcan.namespace.Cancel
-	(*MutationID)(nil),       // 14: vulcan.namespace.MutationID
-	(*Caller)(nil),           // 15: vulcan.namespace.Caller
-	(*LeaseRequest)(nil),     // 16: vulcan.namespace.LeaseRequest
-	(*InodeState)(nil),       // 17: vulcan.namespace.InodeState
-	(*Entry)(nil),            // 18: vulcan.namespace.Entry
-	(*Attributes)(nil),       // 19: vulcan.namespace.Attributes
-	(*LeaseUpdate)(nil),      // 20: vulcan.namespace.LeaseUpdate
-	(*Remover)(nil),          // 21: vulcan.namespace.Remover
-	(*AttributeChanges)(nil), // 22: vulcan.namespace.AttributeChanges
-	(*Extent)(nil),           // 23: vulcan.namespace.Extent
-	(*Lock)(nil),             // 24: vulcan.namespace.Lock
+	(SaveKind)(0),            // 1: vulcan.namespace.SaveKind
+	(*MutateRequest)(nil),    // 2: vulcan.namespace.MutateRequest
+	(*MutateResponse)(nil),   // 3: vulcan.namespace.MutateResponse
+	(*Create)(nil),           // 4: vulcan.namespace.Create
+	(*Link)(nil),             // 5: vulcan.namespace.Link
+	(*Remove)(nil),           // 6: vulcan.namespace.Remove
+	(*Rename)(nil),           // 7: vulcan.namespace.Rename
+	(*SetAttributes)(nil),    // 8: vulcan.namespace.SetAttributes
+	(*Commit)(nil),           // 9: vulcan.namespace.Commit
+	(*Save)(nil),             // 10: vulcan.namespace.Save
+	(*UpdateHold)(nil),       // 11: vulcan.namespace.UpdateHold
+	(*StampedBlock)(nil),     // 12: vulcan.namespace.StampedBlock
+	(*SetXattr)(nil),         // 13: vulcan.namespace.SetXattr
+	(*SetLock)(nil),          // 14: vulcan.namespace.SetLock
+	(*Cancel)(nil),           // 15: vulcan.namespace.Cancel
+	(*MutationID)(nil),       // 16: vulcan.namespace.MutationID
+	(*Caller)(nil),           // 17: vulcan.namespace.Caller
+	(*LeaseRequest)(nil),     // 18: vulcan.namespace.LeaseRequest
+	(*InodeState)(nil),       // 19: vulcan.namespace.InodeState
+	(*Entry)(nil),            // 20: vulcan.namespace.Entry
+	(*Attributes)(nil),       // 21: vulcan.namespace.Attributes
+	(*LeaseUpdate)(nil),      // 22: vulcan.namespace.LeaseUpdate
+	(*Remover)(nil),          // 23: vulcan.namespace.Remover
+	(*AttributeChanges)(nil), // 24: vulcan.namespace.AttributeChanges
+	(*Extent)(nil),           // 25: vulcan.namespace.Extent
+	(*Lock)(nil),             // 26: vulcan.namespace.Lock
 }
 var file_namespacepb_mutations_proto_depIdxs = []int32{
-	14, // 0: vulcan.namespace.MutateRequest.id:type_name -> vulcan.namespace.MutationID
-	15, // 1: vulcan.namespace.MutateRequest.caller:type_name -> vulcan.namespace.Caller
-	3,  // 2: vulcan.namespace.MutateRequest.create:type_name -> vulcan.namespace.Create
-	4,  // 3: vulcan.namespace.MutateRequest.link:type_name -> vulcan.namespace.Link
-	5,  // 4: vulcan.namespace.MutateRequest.remove:type_name -> vulcan.namespace.Remove
-	6,  // 5: vulcan.namespace.MutateRequest.rename:type_name -> vulcan.namespace.Rename
-	7,  // 6: vulcan.namespace.MutateRequest.set_attributes:type_name -> vulcan.namespace.SetAttributes
-	8,  // 7: vulcan.namespace.MutateRequest.commit:type_name -> vulcan.namespace.Commit
-	9,  // 8: vulcan.namespace.MutateRequest.update_hold:type_name -> vulcan.namespace.UpdateHold
-	11, // 9: vulcan.namespace.MutateRequest.set_xattr:type_name -> vulcan.namespace.SetXattr
-	12, // 10: vulcan.namespace.MutateRequest.set_lock:type_name -> vulcan.namespace.SetLock
-	13, // 11: vulcan.namespace.MutateRequest.cancel:type_name -> vulcan.namespace.Cancel
-	16, // 12: vulcan.namespace.MutateRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	17, // 13: vulcan.namespace.MutateResponse.state:type_name -> vulcan.namespace.InodeState
-	18, // 14: vulcan.namespace.MutateResponse.entry:type_name -> vulcan.namespace.Entry
-	19, // 15: vulcan.namespace.MutateResponse.directory:type_name -> vulcan.namespace.Attributes
-	19, // 16: vulcan.namespace.MutateResponse.source_directory:type_name -> vulcan.namespace.Attributes
-	18, // 17: vulcan.namespace.MutateResponse.replaced:type_name -> vulcan.namespace.Entry
-	19, // 18: vulcan.namespace.MutateResponse.replaced_attributes:type_name -> vulcan.namespace.Attributes
-	20, // 19: vulcan.namespace.MutateResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
-	18, // 20: vulcan.namespace.Link.entry:type_name -> vulcan.namespace.Entry
-	19, // 21: vulcan.namespace.Link.attributes_hint:type_name -> vulcan.namespace.Attributes
-	21, // 22: vulcan.namespace.Remove.remover:type_name -> vulcan.namespace.Remover
-	18, // 23: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
-	19, // 24: vulcan.namespace.Rename.source_directory_hint:type_name -> vulcan.namespace.Attributes
-	19, // 25: vulcan.namespace.Rename.moved_directory_hint:type_name -> vulcan.namespace.Attributes
-	22, // 26: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
+	16, // 0: vulcan.namespace.MutateRequest.id:type_name -> vulcan.namespace.MutationID
+	17, // 1: vulcan.namespace.MutateRequest.caller:type_name -> vulcan.namespace.Caller
+	4,  // 2: vulcan.namespace.MutateRequest.create:type_name -> vulcan.namespace.Create
+	5,  // 3: vulcan.namespace.MutateRequest.link:type_name -> vulcan.namespace.Link
+	6,  // 4: vulcan.namespace.MutateRequest.remove:type_name -> vulcan.namespace.Remove
+	7,  // 5: vulcan.namespace.MutateRequest.rename:type_name -> vulcan.namespace.Rename
+	8,  // 6: vulcan.namespace.MutateRequest.set_attributes:type_name -> vulcan.namespace.SetAttributes
+	9,  // 7: vulcan.namespace.MutateRequest.commit:type_name -> vulcan.namespace.Commit
+	11, // 8: vulcan.namespace.MutateRequest.update_hold:type_name -> vulcan.namespace.UpdateHold
+	13, // 9: vulcan.namespace.MutateRequest.set_xattr:type_name -> vulcan.namespace.SetXattr
+	14, // 10: vulcan.namespace.MutateRequest.set_lock:type_name -> vulcan.namespace.SetLock
+	15, // 11: vulcan.namespace.MutateRequest.cancel:type_name -> vulcan.namespace.Cancel
+	18, // 12: vulcan.namespace.MutateRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	19, // 13: vulcan.namespace.MutateResponse.state:type_name -> vulcan.namespace.InodeState
+	20, // 14: vulcan.namespace.MutateResponse.entry:type_name -> vulcan.namespace.Entry
+	21, // 15: vulcan.namespace.MutateResponse.directory:type_name -> vulcan.namespace.Attributes
+	21, // 16: vulcan.namespace.MutateResponse.source_directory:type_name -> vulcan.namespace.Attributes
+	20, // 17: vulcan.namespace.MutateResponse.replaced:type_name -> vulcan.namespace.Entry
+	21, // 18: vulcan.namespace.MutateResponse.replaced_attributes:type_name -> vulcan.namespace.Attributes
+	22, // 19: vulcan.namespace.MutateResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	20, // 20: vulcan.namespace.Link.entry:type_name -> vulcan.namespace.Entry
+	21, // 21: vulcan.namespace.Link.attributes_hint:type_name -> vulcan.namespace.Attributes
+	23, // 22: vulcan.namespace.Remove.remover:type_name -> vulcan.namespace.Remover
+	20, // 23: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
+	21, // 24: vulcan.namespace.Rename.source_directory_hint:type_name -> vulcan.namespace.Attributes
+	21, // 25: vulcan.namespace.Rename.moved_directory_hint:type_name -> vulcan.namespace.Attributes
+	24, // 26: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
 	0,  // 27: vulcan.namespace.Commit.mode:type_name -> vulcan.namespace.CommitMode
-	23, // 28: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
-	23, // 29: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
-	22, // 30: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
-	10, // 31: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
-	24, // 32: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	25, // 28: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
+	25, // 29: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
+	24, // 30: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
+	10, // 31: vulcan.namespace.Commit.save:type_name -> vulcan.namespace.Save
+	1,  // 32: vulcan.namespace.Save.kind:type_name -> vulcan.namespace.SaveKind
+	12, // 33: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
+	26, // 34: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_mutations_proto_init() }
@@ -1754,8 +1939,8 @@ func file_namespacepb_mutations_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_mutations_proto_rawDesc), len(file_namespacepb_mutations_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   13,
+			NumEnums:      2,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

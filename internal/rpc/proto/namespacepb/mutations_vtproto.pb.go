@@ -317,6 +317,8 @@ func (m *Commit) CloneVT() *Commit {
 	r.IsLockedRange = m.IsLockedRange
 	r.CtimeNs = m.CtimeNs
 	r.IsMtimeTentative = m.IsMtimeTentative
+	r.Save = m.Save.CloneVT()
+	r.LastWriteNs = m.LastWriteNs
 	if rhs := m.KeepSize; rhs != nil {
 		tmpVal := *rhs
 		r.KeepSize = &tmpVal
@@ -355,6 +357,28 @@ func (m *Commit) CloneVT() *Commit {
 }
 
 func (m *Commit) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Save) CloneVT() *Save {
+	if m == nil {
+		return (*Save)(nil)
+	}
+	r := new(Save)
+	r.Kind = m.Kind
+	r.BaseVersion = m.BaseVersion
+	r.BaseSize = m.BaseSize
+	r.WrittenPrefixSize = m.WrittenPrefixSize
+	r.RepackedBytes = m.RepackedBytes
+	r.HasExactSize = m.HasExactSize
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Save) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1095,11 +1119,51 @@ func (this *Commit) EqualVT(that *Commit) bool {
 	if p, q := this.KnownVersion, that.KnownVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if !this.Save.EqualVT(that.Save) {
+		return false
+	}
+	if this.LastWriteNs != that.LastWriteNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Commit) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Commit)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Save) EqualVT(that *Save) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Kind != that.Kind {
+		return false
+	}
+	if this.BaseVersion != that.BaseVersion {
+		return false
+	}
+	if this.BaseSize != that.BaseSize {
+		return false
+	}
+	if this.WrittenPrefixSize != that.WrittenPrefixSize {
+		return false
+	}
+	if this.RepackedBytes != that.RepackedBytes {
+		return false
+	}
+	if this.HasExactSize != that.HasExactSize {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Save) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Save)
 	if !ok {
 		return false
 	}
@@ -2123,6 +2187,26 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastWriteNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastWriteNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.Save != nil {
+		size, err := m.Save.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.KnownVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KnownVersion))
 		i--
@@ -2264,6 +2348,74 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Inode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inode))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Save) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Save) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Save) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasExactSize {
+		i--
+		if m.HasExactSize {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.RepackedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackedBytes))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.WrittenPrefixSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenPrefixSize))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.BaseSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseSize))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.BaseVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseVersion))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Kind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3016,6 +3168,41 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.KnownVersion != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.KnownVersion))
+	}
+	if m.Save != nil {
+		l = m.Save.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastWriteNs != 0 {
+		n += 10
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Save) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Kind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
+	}
+	if m.BaseVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseVersion))
+	}
+	if m.BaseSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseSize))
+	}
+	if m.WrittenPrefixSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenPrefixSize))
+	}
+	if m.RepackedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepackedBytes))
+	}
+	if m.HasExactSize {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5633,6 +5820,218 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KnownVersion = &v
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Save", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Save == nil {
+				m.Save = &Save{}
+			}
+			if err := m.Save.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteNs", wireType)
+			}
+			m.LastWriteNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastWriteNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Save) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Save: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Save: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Kind |= SaveKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseVersion", wireType)
+			}
+			m.BaseVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseSize", wireType)
+			}
+			m.BaseSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenPrefixSize", wireType)
+			}
+			m.WrittenPrefixSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenPrefixSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepackedBytes", wireType)
+			}
+			m.RepackedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepackedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExactSize", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExactSize = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -532,6 +532,8 @@ type InodeRecord struct {
 	VoidRetirementCount uint32 `protobuf:"varint,70,opt,name=void_retirement_count,json=voidRetirementCount,proto3" json:"void_retirement_count,omitempty"`
 	// From format 4: the removal of one of several links has begun.
 	HasRemovedHardLink bool `protobuf:"varint,71,opt,name=has_removed_hard_link,json=hasRemovedHardLink,proto3" json:"has_removed_hard_link,omitempty"`
+	// From format 5: when a chmod last gave a regular file a set-id bit.
+	SetIdNs int64 `protobuf:"fixed64,95,opt,name=set_id_ns,json=setIdNs,proto3" json:"set_id_ns,omitempty"`
 	// Partitions only: this transaction changes the attributes if it commits.
 	UpdateIntent  *Transaction `protobuf:"bytes,50,opt,name=update_intent,json=updateIntent,proto3" json:"update_intent,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -743,6 +745,13 @@ func (x *InodeRecord) GetHasRemovedHardLink() bool {
 	return false
 }
 
+func (x *InodeRecord) GetSetIdNs() int64 {
+	if x != nil {
+		return x.SetIdNs
+	}
+	return 0
+}
+
 func (x *InodeRecord) GetUpdateIntent() *Transaction {
 	if x != nil {
 		return x.UpdateIntent
@@ -774,7 +783,13 @@ type VersionRecord struct {
 	// From format 3. See Version.last_rewrite.
 	LastRewrite uint64 `protobuf:"varint,10,opt,name=last_rewrite,json=lastRewrite,proto3" json:"last_rewrite,omitempty"`
 	// From format 4. Every published version in (number - append_depth, number] came from an append.
-	AppendDepth   uint64 `protobuf:"varint,14,opt,name=append_depth,json=appendDepth,proto3" json:"append_depth,omitempty"`
+	AppendDepth uint64 `protobuf:"varint,14,opt,name=append_depth,json=appendDepth,proto3" json:"append_depth,omitempty"`
+	// From format 5. Every published version in (number - fill_depth, number] only filled holes of its
+	// predecessor or extended it, and none came from a rewriter.
+	FillDepth uint64 `protobuf:"varint,11,opt,name=fill_depth,json=fillDepth,proto3" json:"fill_depth,omitempty"`
+	// From format 5. The session that committed every published version in (session_origin, number].
+	Session       uint64 `protobuf:"varint,12,opt,name=session,proto3" json:"session,omitempty"`
+	SessionOrigin uint64 `protobuf:"varint,13,opt,name=session_origin,json=sessionOrigin,proto3" json:"session_origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +915,27 @@ func (x *VersionRecord) GetAppendDepth() uint64 {
 	return 0
 }
 
+func (x *VersionRecord) GetFillDepth() uint64 {
+	if x != nil {
+		return x.FillDepth
+	}
+	return 0
+}
+
+func (x *VersionRecord) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *VersionRecord) GetSessionOrigin() uint64 {
+	if x != nil {
+		return x.SessionOrigin
+	}
+	return 0
+}
+
 // EditSummary describes the commits of one save, of which all but the last make drafts.
 type EditSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -908,8 +944,14 @@ type EditSummary struct {
 	// A commit kept none of its base.
 	IsRewrite bool `protobuf:"varint,2,opt,name=is_rewrite,json=isRewrite,proto3" json:"is_rewrite,omitempty"`
 	// The lengths of all extents, and of those that are not holes.
-	WrittenBytes  uint64 `protobuf:"varint,3,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
-	AddedBytes    uint64 `protobuf:"varint,4,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	WrittenBytes uint64 `protobuf:"varint,3,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	AddedBytes   uint64 `protobuf:"varint,4,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	// From format 5. The bytes of data in base_version that extents cover. Counting stops above Save.repacked_bytes.
+	CoveredDataBytes uint64 `protobuf:"varint,5,opt,name=covered_data_bytes,json=coveredDataBytes,proto3" json:"covered_data_bytes,omitempty"`
+	// From format 5. A commit has truncated its base.
+	HasTruncation bool `protobuf:"varint,6,opt,name=has_truncation,json=hasTruncation,proto3" json:"has_truncation,omitempty"`
+	// From format 5. The save is being merged under the condition that it only fills.
+	MustOnlyFill  bool `protobuf:"varint,7,opt,name=must_only_fill,json=mustOnlyFill,proto3" json:"must_only_fill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -970,6 +1012,27 @@ func (x *EditSummary) GetAddedBytes() uint64 {
 		return x.AddedBytes
 	}
 	return 0
+}
+
+func (x *EditSummary) GetCoveredDataBytes() uint64 {
+	if x != nil {
+		return x.CoveredDataBytes
+	}
+	return 0
+}
+
+func (x *EditSummary) GetHasTruncation() bool {
+	if x != nil {
+		return x.HasTruncation
+	}
+	return false
+}
+
+func (x *EditSummary) GetMustOnlyFill() bool {
+	if x != nil {
+		return x.MustOnlyFill
+	}
+	return false
 }
 
 // Page is an immutable node of a block list. A leaf has no children, and an
@@ -2837,7 +2900,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vused_inodes\x18\x03 \x01(\x03R\n" +
 	"usedInodes\x12'\n" +
-	"\x0freserved_inodes\x18\x04 \x03(\x04R\x0ereservedInodes\"\xb0\t\n" +
+	"\x0freserved_inodes\x18\x04 \x03(\x04R\x0ereservedInodes\"\xcc\t\n" +
 	"\vInodeRecord\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.vulcan.namespace.AttributesR\n" +
@@ -2872,8 +2935,9 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"xattrSetNs\x12,\n" +
 	"\x12max_unlinked_bytes\x18< \x01(\x04R\x10maxUnlinkedBytes\x122\n" +
 	"\x15void_retirement_count\x18F \x01(\rR\x13voidRetirementCount\x121\n" +
-	"\x15has_removed_hard_link\x18G \x01(\bR\x12hasRemovedHardLink\x12>\n" +
-	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\x8c\x04\n" +
+	"\x15has_removed_hard_link\x18G \x01(\bR\x12hasRemovedHardLink\x12\x1a\n" +
+	"\tset_id_ns\x18_ \x01(\x10R\asetIdNs\x12>\n" +
+	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\xec\x04\n" +
 	"\rVersionRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
@@ -2890,15 +2954,22 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"draftEdits\x12!\n" +
 	"\flast_rewrite\x18\n" +
 	" \x01(\x04R\vlastRewrite\x12!\n" +
-	"\fappend_depth\x18\x0e \x01(\x04R\vappendDepthB\x10\n" +
-	"\x0e_draft_extends\"\x95\x01\n" +
+	"\fappend_depth\x18\x0e \x01(\x04R\vappendDepth\x12\x1d\n" +
+	"\n" +
+	"fill_depth\x18\v \x01(\x04R\tfillDepth\x12\x18\n" +
+	"\asession\x18\f \x01(\x04R\asession\x12%\n" +
+	"\x0esession_origin\x18\r \x01(\x04R\rsessionOriginB\x10\n" +
+	"\x0e_draft_extends\"\x90\x02\n" +
 	"\vEditSummary\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
 	"\n" +
 	"is_rewrite\x18\x02 \x01(\bR\tisRewrite\x12#\n" +
 	"\rwritten_bytes\x18\x03 \x01(\x04R\fwrittenBytes\x12\x1f\n" +
 	"\vadded_bytes\x18\x04 \x01(\x04R\n" +
-	"addedBytes\"s\n" +
+	"addedBytes\x12,\n" +
+	"\x12covered_data_bytes\x18\x05 \x01(\x04R\x10coveredDataBytes\x12%\n" +
+	"\x0ehas_truncation\x18\x06 \x01(\bR\rhasTruncation\x12$\n" +
+	"\x0emust_only_fill\x18\a \x01(\bR\fmustOnlyFill\"s\n" +
 	"\x04Page\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.vulcan.namespace.ExtentR\aextents\x127\n" +
 	"\bchildren\x18\x02 \x03(\v2\x1b.vulcan.shard.PageReferenceR\bchildren\"\xa4\x01\n" +

@@ -187,6 +187,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.MaxUnlinkedBytes = m.MaxUnlinkedBytes
 	r.VoidRetirementCount = m.VoidRetirementCount
 	r.HasRemovedHardLink = m.HasRemovedHardLink
+	r.SetIdNs = m.SetIdNs
 	r.UpdateIntent = m.UpdateIntent.CloneVT()
 	if rhs := m.UnlinkIntents; rhs != nil {
 		tmpContainer := make([]*Transaction, len(rhs))
@@ -242,6 +243,9 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 	r.DraftEdits = m.DraftEdits.CloneVT()
 	r.LastRewrite = m.LastRewrite
 	r.AppendDepth = m.AppendDepth
+	r.FillDepth = m.FillDepth
+	r.Session = m.Session
+	r.SessionOrigin = m.SessionOrigin
 	if rhs := m.DraftExtends; rhs != nil {
 		tmpVal := *rhs
 		r.DraftExtends = &tmpVal
@@ -266,6 +270,9 @@ func (m *EditSummary) CloneVT() *EditSummary {
 	r.IsRewrite = m.IsRewrite
 	r.WrittenBytes = m.WrittenBytes
 	r.AddedBytes = m.AddedBytes
+	r.CoveredDataBytes = m.CoveredDataBytes
+	r.HasTruncation = m.HasTruncation
+	r.MustOnlyFill = m.MustOnlyFill
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1248,6 +1255,9 @@ func (this *InodeRecord) EqualVT(that *InodeRecord) bool {
 			}
 		}
 	}
+	if this.SetIdNs != that.SetIdNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1294,6 +1304,15 @@ func (this *VersionRecord) EqualVT(that *VersionRecord) bool {
 	if this.LastRewrite != that.LastRewrite {
 		return false
 	}
+	if this.FillDepth != that.FillDepth {
+		return false
+	}
+	if this.Session != that.Session {
+		return false
+	}
+	if this.SessionOrigin != that.SessionOrigin {
+		return false
+	}
 	if this.AppendDepth != that.AppendDepth {
 		return false
 	}
@@ -1329,6 +1348,15 @@ func (this *EditSummary) EqualVT(that *EditSummary) bool {
 		return false
 	}
 	if this.AddedBytes != that.AddedBytes {
+		return false
+	}
+	if this.CoveredDataBytes != that.CoveredDataBytes {
+		return false
+	}
+	if this.HasTruncation != that.HasTruncation {
+		return false
+	}
+	if this.MustOnlyFill != that.MustOnlyFill {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2742,6 +2770,14 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SetIdNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SetIdNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf9
+	}
 	if len(m.MtimeIntents) > 0 {
 		for iNdEx := len(m.MtimeIntents) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.MtimeIntents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3015,6 +3051,21 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.SessionOrigin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionOrigin))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Session != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Session))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.FillDepth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FillDepth))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.LastRewrite != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRewrite))
 		i--
@@ -3109,6 +3160,31 @@ func (m *EditSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MustOnlyFill {
+		i--
+		if m.MustOnlyFill {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.HasTruncation {
+		i--
+		if m.HasTruncation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.CoveredDataBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoveredDataBytes))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AddedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedBytes))
@@ -5003,6 +5079,9 @@ func (m *InodeRecord) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SetIdNs != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5044,6 +5123,15 @@ func (m *VersionRecord) SizeVT() (n int) {
 	if m.LastRewrite != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRewrite))
 	}
+	if m.FillDepth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FillDepth))
+	}
+	if m.Session != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Session))
+	}
+	if m.SessionOrigin != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SessionOrigin))
+	}
 	if m.AppendDepth != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppendDepth))
 	}
@@ -5075,6 +5163,15 @@ func (m *EditSummary) SizeVT() (n int) {
 	}
 	if m.AddedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddedBytes))
+	}
+	if m.CoveredDataBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoveredDataBytes))
+	}
+	if m.HasTruncation {
+		n += 2
+	}
+	if m.MustOnlyFill {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7399,6 +7496,16 @@ func (m *InodeRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetIdNs", wireType)
+			}
+			m.SetIdNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SetIdNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7641,6 +7748,63 @@ func (m *VersionRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FillDepth", wireType)
+			}
+			m.FillDepth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FillDepth |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Session", wireType)
+			}
+			m.Session = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Session |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionOrigin", wireType)
+			}
+			m.SessionOrigin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionOrigin |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppendDepth", wireType)
@@ -7844,6 +8008,65 @@ func (m *EditSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoveredDataBytes", wireType)
+			}
+			m.CoveredDataBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoveredDataBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTruncation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTruncation = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustOnlyFill", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustOnlyFill = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
