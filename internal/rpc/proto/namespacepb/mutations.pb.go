@@ -1056,6 +1056,10 @@ type Commit struct {
 	// If present, from format 4 on: the commit fails with EAGAIN if it has missed a later version than this, unless it
 	// is an append that has missed only appends, or a commit of locked ranges that is merged.
 	KnownVersion *uint64 `protobuf:"varint,25,opt,name=known_version,json=knownVersion,proto3,oneof" json:"known_version,omitempty"`
+	// If not 0, from format 5 on: the commit fails with ETIMEDOUT if the leader logs it after this cluster time.
+	DeadlineNs int64 `protobuf:"fixed64,50,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
+	// With draft, from format 5 on: history retains and lists the draft.
+	IsHistoryOnly bool `protobuf:"varint,51,opt,name=is_history_only,json=isHistoryOnly,proto3" json:"is_history_only,omitempty"`
 	// Replace only, from format 5 on. Each commit of a save has the same value. Without it, a commit that has missed
 	// a version merges only by is_locked_range, and otherwise replaces that version.
 	Save *Save `protobuf:"bytes,40,opt,name=save,proto3" json:"save,omitempty"`
@@ -1227,6 +1231,20 @@ func (x *Commit) GetKnownVersion() uint64 {
 		return *x.KnownVersion
 	}
 	return 0
+}
+
+func (x *Commit) GetDeadlineNs() int64 {
+	if x != nil {
+		return x.DeadlineNs
+	}
+	return 0
+}
+
+func (x *Commit) GetIsHistoryOnly() bool {
+	if x != nil {
+		return x.IsHistoryOnly
+	}
+	return false
 }
 
 func (x *Commit) GetSave() *Save {
@@ -1753,7 +1771,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x14records_both_sources\x18\x15 \x01(\bR\x12recordsBothSources\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
-	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\x91\a\n" +
+	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\xda\a\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x120\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1c.vulcan.namespace.CommitModeR\x04mode\x12!\n" +
@@ -1774,7 +1792,10 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\bctime_ns\x18\x10 \x01(\x10R\actimeNs\x12,\n" +
 	"\x12is_mtime_tentative\x18\x11 \x01(\bR\x10isMtimeTentative\x12+\n" +
 	"\x0fmin_merged_size\x18\x12 \x01(\x04H\x02R\rminMergedSize\x88\x01\x01\x12(\n" +
-	"\rknown_version\x18\x19 \x01(\x04H\x03R\fknownVersion\x88\x01\x01\x12*\n" +
+	"\rknown_version\x18\x19 \x01(\x04H\x03R\fknownVersion\x88\x01\x01\x12\x1f\n" +
+	"\vdeadline_ns\x182 \x01(\x10R\n" +
+	"deadlineNs\x12&\n" +
+	"\x0fis_history_only\x183 \x01(\bR\risHistoryOnly\x12*\n" +
 	"\x04save\x18( \x01(\v2\x16.vulcan.namespace.SaveR\x04save\x12\"\n" +
 	"\rlast_write_ns\x18) \x01(\x10R\vlastWriteNsB\f\n" +
 	"\n" +

@@ -317,6 +317,8 @@ func (m *Commit) CloneVT() *Commit {
 	r.IsLockedRange = m.IsLockedRange
 	r.CtimeNs = m.CtimeNs
 	r.IsMtimeTentative = m.IsMtimeTentative
+	r.DeadlineNs = m.DeadlineNs
+	r.IsHistoryOnly = m.IsHistoryOnly
 	r.Save = m.Save.CloneVT()
 	r.LastWriteNs = m.LastWriteNs
 	if rhs := m.KeepSize; rhs != nil {
@@ -1123,6 +1125,12 @@ func (this *Commit) EqualVT(that *Commit) bool {
 		return false
 	}
 	if this.LastWriteNs != that.LastWriteNs {
+		return false
+	}
+	if this.DeadlineNs != that.DeadlineNs {
+		return false
+	}
+	if this.IsHistoryOnly != that.IsHistoryOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2187,6 +2195,26 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsHistoryOnly {
+		i--
+		if m.IsHistoryOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.DeadlineNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeadlineNs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.LastWriteNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastWriteNs))
@@ -3175,6 +3203,12 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.LastWriteNs != 0 {
 		n += 10
+	}
+	if m.DeadlineNs != 0 {
+		n += 10
+	}
+	if m.IsHistoryOnly {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5866,6 +5900,36 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastWriteNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineNs", wireType)
+			}
+			m.DeadlineNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeadlineNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHistoryOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHistoryOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

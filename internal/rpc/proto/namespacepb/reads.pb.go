@@ -1440,8 +1440,10 @@ type RetainedVersion struct {
 	IsDiscarded bool `protobuf:"varint,5,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	// Format 1 recorded replaced_ns. See GetPastInodeRequest.
 	IsBeforeUpgrade bool `protobuf:"varint,6,opt,name=is_before_upgrade,json=isBeforeUpgrade,proto3" json:"is_before_upgrade,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version was never the newest. See Commit.is_history_only.
+	IsUnpublished bool `protobuf:"varint,50,opt,name=is_unpublished,json=isUnpublished,proto3" json:"is_unpublished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetainedVersion) Reset() {
@@ -1512,6 +1514,13 @@ func (x *RetainedVersion) GetIsDiscarded() bool {
 func (x *RetainedVersion) GetIsBeforeUpgrade() bool {
 	if x != nil {
 		return x.IsBeforeUpgrade
+	}
+	return false
+}
+
+func (x *RetainedVersion) GetIsUnpublished() bool {
+	if x != nil {
+		return x.IsUnpublished
 	}
 	return false
 }
@@ -1857,7 +1866,7 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\x10close_notice_ids\x18\x03 \x03(\x06R\x0ecloseNoticeIds\"P\n" +
 	"\x13ListVersionsRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
-	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\"\xc8\x01\n" +
+	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\"\xef\x01\n" +
 	"\x0fRetainedVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x19\n" +
@@ -1865,7 +1874,8 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\vreplaced_ns\x18\x04 \x01(\x10R\n" +
 	"replacedNs\x12!\n" +
 	"\fis_discarded\x18\x05 \x01(\bR\visDiscarded\x12*\n" +
-	"\x11is_before_upgrade\x18\x06 \x01(\bR\x0fisBeforeUpgrade\"g\n" +
+	"\x11is_before_upgrade\x18\x06 \x01(\bR\x0fisBeforeUpgrade\x12%\n" +
+	"\x0eis_unpublished\x182 \x01(\bR\risUnpublished\"g\n" +
 	"\x14ListVersionsResponse\x12=\n" +
 	"\bversions\x18\x01 \x03(\v2!.vulcan.namespace.RetainedVersionR\bversions\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\bR\x03end\"\x90\x01\n" +

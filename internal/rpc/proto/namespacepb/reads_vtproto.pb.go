@@ -499,6 +499,7 @@ func (m *RetainedVersion) CloneVT() *RetainedVersion {
 	r.ReplacedNs = m.ReplacedNs
 	r.IsDiscarded = m.IsDiscarded
 	r.IsBeforeUpgrade = m.IsBeforeUpgrade
+	r.IsUnpublished = m.IsUnpublished
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1253,6 +1254,9 @@ func (this *RetainedVersion) EqualVT(that *RetainedVersion) bool {
 		return false
 	}
 	if this.IsBeforeUpgrade != that.IsBeforeUpgrade {
+		return false
+	}
+	if this.IsUnpublished != that.IsUnpublished {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2761,6 +2765,18 @@ func (m *RetainedVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnpublished {
+		i--
+		if m.IsUnpublished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsBeforeUpgrade {
 		i--
 		if m.IsBeforeUpgrade {
@@ -3533,6 +3549,9 @@ func (m *RetainedVersion) SizeVT() (n int) {
 	}
 	if m.IsBeforeUpgrade {
 		n += 2
+	}
+	if m.IsUnpublished {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6899,6 +6918,26 @@ func (m *RetainedVersion) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBeforeUpgrade = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnpublished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnpublished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

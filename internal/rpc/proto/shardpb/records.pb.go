@@ -784,6 +784,8 @@ type VersionRecord struct {
 	LastRewrite uint64 `protobuf:"varint,10,opt,name=last_rewrite,json=lastRewrite,proto3" json:"last_rewrite,omitempty"`
 	// From format 4. Every published version in (number - append_depth, number] came from an append.
 	AppendDepth uint64 `protobuf:"varint,14,opt,name=append_depth,json=appendDepth,proto3" json:"append_depth,omitempty"`
+	// From format 5. A commit with is_history_only stored the version, at replaced_ns.
+	IsUnpublished bool `protobuf:"varint,50,opt,name=is_unpublished,json=isUnpublished,proto3" json:"is_unpublished,omitempty"`
 	// From format 5. Every published version in (number - fill_depth, number] only filled holes of its
 	// predecessor or extended it, and none came from a rewriter.
 	FillDepth uint64 `protobuf:"varint,11,opt,name=fill_depth,json=fillDepth,proto3" json:"fill_depth,omitempty"`
@@ -913,6 +915,13 @@ func (x *VersionRecord) GetAppendDepth() uint64 {
 		return x.AppendDepth
 	}
 	return 0
+}
+
+func (x *VersionRecord) GetIsUnpublished() bool {
+	if x != nil {
+		return x.IsUnpublished
+	}
+	return false
 }
 
 func (x *VersionRecord) GetFillDepth() uint64 {
@@ -2937,7 +2946,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x15void_retirement_count\x18F \x01(\rR\x13voidRetirementCount\x121\n" +
 	"\x15has_removed_hard_link\x18G \x01(\bR\x12hasRemovedHardLink\x12\x1a\n" +
 	"\tset_id_ns\x18_ \x01(\x10R\asetIdNs\x12>\n" +
-	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\xec\x04\n" +
+	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\x93\x05\n" +
 	"\rVersionRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
@@ -2954,7 +2963,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"draftEdits\x12!\n" +
 	"\flast_rewrite\x18\n" +
 	" \x01(\x04R\vlastRewrite\x12!\n" +
-	"\fappend_depth\x18\x0e \x01(\x04R\vappendDepth\x12\x1d\n" +
+	"\fappend_depth\x18\x0e \x01(\x04R\vappendDepth\x12%\n" +
+	"\x0eis_unpublished\x182 \x01(\bR\risUnpublished\x12\x1d\n" +
 	"\n" +
 	"fill_depth\x18\v \x01(\x04R\tfillDepth\x12\x18\n" +
 	"\asession\x18\f \x01(\x04R\asession\x12%\n" +

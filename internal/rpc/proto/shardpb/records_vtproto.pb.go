@@ -243,6 +243,7 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 	r.DraftEdits = m.DraftEdits.CloneVT()
 	r.LastRewrite = m.LastRewrite
 	r.AppendDepth = m.AppendDepth
+	r.IsUnpublished = m.IsUnpublished
 	r.FillDepth = m.FillDepth
 	r.Session = m.Session
 	r.SessionOrigin = m.SessionOrigin
@@ -1320,6 +1321,9 @@ func (this *VersionRecord) EqualVT(that *VersionRecord) bool {
 		return false
 	}
 	if !this.DraftEdits.EqualVT(that.DraftEdits) {
+		return false
+	}
+	if this.IsUnpublished != that.IsUnpublished {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3023,6 +3027,18 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnpublished {
+		i--
+		if m.IsUnpublished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.DraftEdits != nil {
 		size, err := m.DraftEdits.MarshalToSizedBufferVT(dAtA[:i])
@@ -5141,6 +5157,9 @@ func (m *VersionRecord) SizeVT() (n int) {
 	if m.DraftEdits != nil {
 		l = m.DraftEdits.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUnpublished {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7880,6 +7899,26 @@ func (m *VersionRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnpublished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnpublished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
