@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
@@ -93,7 +93,7 @@ adds nodes. The last line of stdout is the comma-separated mount paths.`,
 				return err
 			}
 			mountPaths := cluster.ListMountPaths(nodes)
-			if err := fuse.CheckSupport(); err != nil && len(mountPaths) > 0 {
+			if err := lifecycle.CheckSupport(); err != nil && len(mountPaths) > 0 {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)

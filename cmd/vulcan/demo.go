@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
 	"github.com/vulcan-fs/vulcan/internal/tools/bench"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -32,7 +32,7 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 			"print the result and delete the cluster. It needs FUSE and 4 GB of disk.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := fuse.CheckSupport(); err != nil {
+			if err := lifecycle.CheckSupport(); err != nil {
 				return err
 			}
 			if !options.json {

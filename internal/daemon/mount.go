@@ -19,6 +19,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/daemon/selfservice"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
@@ -41,7 +42,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 	ctxtime.WatchPauses()
 	markDescriptorsCloseOnExec()
 	return runProcess(ctx, file, pki.RoleClient|pki.RoleAdmin, func(p *process) error {
-		fuse.AbortKilledMounts(p.logger)
+		lifecycle.AbortKilledMounts(p.logger)
 		if err := procfs.WatchForks(); err != nil {
 			p.logger.Info("fork events are unavailable, so the ancestors of orphans are inferred", "error", err)
 		}
@@ -112,7 +113,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 		defer stop()
 		server.Wait()
 		if ctx.Err() == nil { // Another process has unmounted it.
-			fuse.ReleaseBareDirectory(file.Mount.Path)
+			lifecycle.ReleaseBareDirectory(file.Mount.Path)
 		}
 		return nil
 	})

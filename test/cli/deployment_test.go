@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
@@ -125,7 +125,7 @@ func (d *deployment) checkMountWithoutLogger(configPath string) {
 	command := exec.Command(d.executable, "mount", "--background", "--config", configPath, mountPath)
 	command.Dir, command.Env, command.WaitDelay = d.directory, []string{"PATH="}, time.Minute
 	output, err := command.CombinedOutput()
-	require.NoError(d.t, fuse.Detach(mountPath), "%s", output)
+	require.NoError(d.t, lifecycle.Detach(mountPath), "%s", output)
 	require.NoError(d.t, err, "%s", output)
 	require.Contains(d.t, string(output), "the log is discarded")
 }
@@ -133,7 +133,7 @@ func (d *deployment) checkMountWithoutLogger(configPath string) {
 func (d *deployment) mountWithHelper(configPath, options string) string {
 	mountPath := d.t.TempDir()
 	d.runMountHelper(configPath, mountPath, options)
-	d.t.Cleanup(func() { require.NoError(d.t, fuse.Detach(mountPath)) })
+	d.t.Cleanup(func() { require.NoError(d.t, lifecycle.Detach(mountPath)) })
 	return mountPath
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -47,9 +48,9 @@ type dispatcher struct {
 func mountFileSystem(fs *stoppableFileSystem, mountPoint string) (*dispatcher, error) {
 	mountOptions := buildMountOptions(fs.options)
 	if os.Geteuid() == 0 {
-		options := fs.options
-		options.Path = mountPoint
-		device, err := mountAsRoot(options, moveMountBeneath)
+		device, err := lifecycle.MountAsRoot(lifecycle.RootOptions{
+			Path: mountPoint, Flags: mountOptions.Options, MaxReadBytes: fs.options.limits.requestBytes,
+		})
 		if err != nil {
 			return nil, err
 		}

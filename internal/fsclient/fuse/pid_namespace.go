@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
@@ -54,7 +55,7 @@ func checkCallersAreVisible(path string) error {
 		return nil
 	}
 	// In a chroot, the mount table may not list the parent.
-	if parent, err := findContainingMount(path); err == nil && strings.Contains(parent.Optional, "shared:") {
+	if parent, err := lifecycle.FindContainingMount(path); err == nil && strings.Contains(parent.Optional, "shared:") {
 		return fmt.Errorf("mounts below %q propagate out of this PID namespace: %s, or use 'mount --make-private' "+
 			"if all jobs run inside it", parent.Mountpoint, pidNamespaceAdvice)
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/cachehelper"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 )
@@ -50,7 +51,7 @@ func (fs *fileSystem) isChangeRequest(request requestloop.Request) bool {
 
 // isMountPointWritable reports whether Options.Path has this file system, with the option "rw".
 func (fs *fileSystem) isMountPointWritable() bool {
-	mount, err := findContainingMount(fs.options.Path)
+	mount, err := lifecycle.FindContainingMount(fs.options.Path)
 	if err != nil {
 		return false
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
-	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
 )
 
 // createMountPoint also accepts the dead mount of a killed process, which the
@@ -38,5 +38,5 @@ func (c *Cluster) detachMount(node Node) error {
 	if isMounted, err := c.isMounted(node); !isMounted {
 		return err
 	}
-	return fuse.Detach(c.GetMountPath(node))
+	return lifecycle.Detach(c.GetMountPath(node))
 }

@@ -1,8 +1,9 @@
-package fuse
+package lifecycle
 
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -13,10 +14,23 @@ import (
 // moveMountBeneath is MOVE_MOUNT_BENEATH of Linux 6.5.
 const moveMountBeneath = 0x200
 
-// mountAsRoot mounts at options.Path, and returns the connection's descriptor of /dev/fuse. A path that has
-// a dead mount stays covered at every instant, also after a failure or a kill. If the kernel rejects
-// beneathFlag or the calls that precede its use, one dead mount stays beneath the new one.
-func mountAsRoot(options Options, beneathFlag int) (device int, _ error) {
+// RootOptions configures MountAsRoot.
+type RootOptions struct {
+	Path string
+	// Flags has options of mount(8), such as "ro".
+	Flags        []string
+	MaxReadBytes int
+}
+
+// MountAsRoot mounts at options.Path, and returns the connection's descriptor of /dev/fuse. A path that has
+// a dead mount stays covered at every instant, also after a failure or a kill.
+func MountAsRoot(options RootOptions) (device int, _ error) {
+	return mountAsRoot(options, moveMountBeneath)
+}
+
+// mountAsRoot leaves one dead mount beneath the new one if the kernel rejects beneathFlag, or the calls that
+// precede its use.
+func mountAsRoot(options RootOptions, beneathFlag int) (device int, _ error) {
 	for countVulcanMounts(options.Path) > 1 && isDeadMount(options.Path) {
 		if err := detachTopMount(options.Path); err != nil {
 			return 0, err
@@ -33,7 +47,7 @@ func mountAsRoot(options Options, beneathFlag int) (device int, _ error) {
 			return device, err
 		}
 	}
-	if options.ReadOnly { // mount(2) would make the superblock read-only too; see read_only.go.
+	if slices.Contains(options.Flags, "ro") { // mount(2) would make the superblock read-only too.
 		device, err := mountNewDevice(options, func(flags int, parameters []string) error {
 			return mountBeneath(options.Path, flags, parameters, 0)
 		})
@@ -43,21 +57,21 @@ func mountAsRoot(options Options, beneathFlag int) (device int, _ error) {
 	}
 	return mountNewDevice(options, func(flags int, parameters []string) error {
 		data := strings.Join(parameters, ",")
-		return unix.Mount(fileSystemName, options.Path, "fuse."+fileSystemName, uintptr(flags), data)
+		return unix.Mount(FileSystemName, options.Path, "fuse."+FileSystemName, uintptr(flags), data)
 	})
 }
 
 // mountNewDevice opens /dev/fuse and calls mount. The bits of flags have the same values for mount(2) and fsmount.
-func mountNewDevice(options Options, mount func(flags int, parameters []string) error) (device int, _ error) {
+func mountNewDevice(options RootOptions, mount func(flags int, parameters []string) error) (device int, _ error) {
 	device, err := unix.Open(fuseDevice, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, &os.PathError{Op: "open", Path: fuseDevice, Err: err}
 	}
 	flags, parameters := unix.MS_NOSUID|unix.MS_NODEV, []string{
 		fmt.Sprint("fd=", device), fmt.Sprintf("rootmode=%o", unix.S_IFDIR), "user_id=0", "allow_other",
-		fmt.Sprint("group_id=", os.Getegid()), fmt.Sprint("max_read=", options.limits.requestBytes),
+		fmt.Sprint("group_id=", os.Getegid()), fmt.Sprint("max_read=", options.MaxReadBytes),
 	}
-	for _, option := range buildMountOptions(options).Options {
+	for _, option := range options.Flags {
 		switch option {
 		case "suid":
 			flags &^= unix.MS_NOSUID
@@ -85,7 +99,7 @@ func mountBeneath(path string, flags int, parameters []string, beneathFlag int) 
 		return err
 	}
 	defer unix.Close(configuration)
-	for _, parameter := range append(parameters, "source="+fileSystemName, "subtype="+fileSystemName) {
+	for _, parameter := range append(parameters, "source="+FileSystemName, "subtype="+FileSystemName) {
 		if key, value, hasValue := strings.Cut(parameter, "="); hasValue {
 			err = unix.FsconfigSetString(configuration, key, value)
 		} else {

@@ -1,9 +1,8 @@
-package fuse
+package lifecycle
 
 import (
 	"cmp"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -20,7 +19,7 @@ func addDeadMount(t *testing.T, path string) {
 	require.NoError(t, err)
 	defer device.Close()
 	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other", device.Fd())
-	require.NoError(t, unix.Mount(fileSystemName, path, "fuse."+fileSystemName, 0, options), "this test needs root")
+	require.NoError(t, unix.Mount(FileSystemName, path, "fuse."+FileSystemName, 0, options), "this test needs root")
 }
 
 func TestOldKernelKeepsOneDeadMountUntilDetach(t *testing.T) {
@@ -38,10 +37,10 @@ func TestOldKernelKeepsOneDeadMountUntilDetach(t *testing.T) {
 
 // replaceWithReadOnlyMount requires that the new mount, which is dead too, is the top one.
 func replaceWithReadOnlyMount(t *testing.T, path string, beneathFlag int) {
-	device, err := mountAsRoot(Options{Path: path, ReadOnly: true, NoExec: true, Logger: slog.Default()}, beneathFlag)
+	device, err := mountAsRoot(RootOptions{Path: path, Flags: []string{"ro", "noexec"}}, beneathFlag)
 	require.NoError(t, err)
 	require.NoError(t, unix.Close(device))
-	mount, err := findContainingMount(path)
+	mount, err := FindContainingMount(path)
 	require.NoError(t, err)
 	require.Equal(t, []string{"vulcan", "fuse.vulcan", "ro,nosuid,nodev,noexec,relatime", "rw,"},
 		[]string{mount.Source, mount.FSType, mount.Options, mount.VFSOptions[:3]})
@@ -66,7 +65,7 @@ func TestInterruptedReplacementLeavesOnlyTheDeadMount(t *testing.T) {
 	path, temporaryDirectory := t.TempDir(), t.TempDir()
 	t.Setenv("TMPDIR", temporaryDirectory)
 	addDeadMount(t, path)
-	_, err := mountNewDevice(Options{Logger: slog.Default()}, func(flags int, parameters []string) error {
+	_, err := mountNewDevice(RootOptions{}, func(flags int, parameters []string) error {
 		const unknownFlag = 1 << 30
 		return mountBeneath(path, flags, parameters, unknownFlag)
 	})
@@ -126,4 +125,19 @@ func TestDirectoryWithThePlaceholderModeCanBeMounted(t *testing.T) {
 	path := t.TempDir()
 	require.NoError(t, os.Chmod(path, os.ModeSticky))
 	require.NoError(t, placeholder.Remove(path))
+}
+
+func TestMissingFUSESaysWhatToInstall(t *testing.T) {
+	require.ErrorContains(t, checkSupport(filepath.Join(t.TempDir(), "fuse"), true), "install the fuse3 package")
+
+	device := t.TempDir()
+	t.Setenv("PATH", t.TempDir())
+	require.NoError(t, checkSupport(device, true))
+	require.ErrorContains(t, checkSupport(device, false), "needs fusermount3")
+}
+
+func TestMountPointMustBeADirectory(t *testing.T) {
+	require.NoError(t, checkMountPoint(t.TempDir()))
+	require.ErrorContains(t, checkMountPoint("mount.go"), `"mount.go" is not a directory`)
+	require.ErrorContains(t, checkMountPoint(filepath.Join(t.TempDir(), "absent")), "no such file")
 }

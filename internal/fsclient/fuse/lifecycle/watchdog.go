@@ -1,4 +1,4 @@
-package fuse
+package lifecycle
 
 import (
 	"fmt"
@@ -17,20 +17,19 @@ import (
 // watchdogScript has the connection's abort file as its output. It ends at SIGUSR1, or with its input.
 const watchdogScript = `trap '' HUP INT QUIT TERM; trap 'echo 1; exit' USR1; read -r line; exit 0`
 
-// startWatchdog starts the watchdog of the mount at s.path.
-func (s *Server) startWatchdog() {
-	abortFile, err := openAbortFile(s.path)
-	s.abortFile = abortFile
+func (m *Mount) startWatchdog(getDevice func() (uint64, error), stopped <-chan struct{}) {
+	abortFile, err := openAbortFile(getDevice)
+	m.abortFile = abortFile
 	go func() {
 		if err == nil {
 			defer func() {
-				<-s.stopped // AbortKilledMounts needs the descriptor after the child has died.
+				<-stopped // AbortKilledMounts needs the descriptor after the child has died.
 				abortFile.Close()
 			}()
-			err = runWatchdog(abortFile, s.stopped)
+			err = runWatchdog(abortFile, stopped)
 		}
 		if err != nil {
-			s.fs.options.Logger.Warn("the mount has no watchdog, so a kill may leave its callers blocked", "error", err)
+			m.logger.Warn("the mount has no watchdog, so a kill may leave its callers blocked", "error", err)
 		}
 	}()
 }
@@ -54,9 +53,9 @@ func runWatchdog(abortFile *os.File, stopped <-chan struct{}) error {
 	return child.Run()
 }
 
-// openAbortFile opens the file of fusectl that aborts the connection of the mount at path. It sends no request.
-func openAbortFile(path string) (*os.File, error) {
-	device, err := readDeviceNumber(path)
+// openAbortFile opens the file of fusectl that aborts the connection of a mount. It sends no request.
+func openAbortFile(getDevice func() (uint64, error)) (*os.File, error) {
+	device, err := getDevice()
 	if err != nil {
 		return nil, err
 	}

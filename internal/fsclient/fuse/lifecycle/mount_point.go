@@ -1,4 +1,4 @@
-package fuse
+package lifecycle
 
 import (
 	"cmp"
@@ -23,8 +23,6 @@ import (
 // A stopped or killed process leaves a dead mount, which fails every call with ENOTCONN.
 // Its successor must not uncover the directory beneath even briefly: jobs would miss
 // their files and save new ones to the local disk. See mountAsRoot and package placeholder.
-
-const fileSystemName = "vulcan"
 
 // Detach removes the mount at path from the directory tree, even if it is busy
 // or its process has died, and any dead mount that it covered.
@@ -85,8 +83,8 @@ func checkMountPoint(path string) error {
 	return nil
 }
 
-// findContainingMount returns the top mount that has path. It works on a dead mount too.
-func findContainingMount(path string) (*mountinfo.Info, error) {
+// FindContainingMount returns the top mount that has path. It works on a dead mount too.
+func FindContainingMount(path string) (*mountinfo.Info, error) {
 	id, err := readMountID(path)
 	if err != nil {
 		return nil, err
@@ -104,7 +102,9 @@ func readMountID(path string) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return strconv.Atoi(string(getStatusField(description, "mnt_id")))
+	_, field, _ := strings.Cut(string(description), "\nmnt_id:\t")
+	field, _, _ = strings.Cut(field, "\n")
+	return strconv.Atoi(field)
 }
 
 func findMount(id int) (*mountinfo.Info, error) {
@@ -124,8 +124,8 @@ func countVulcanMounts(path string) (count int) {
 	if err != nil {
 		return 0
 	}
-	mount, err := findContainingMount(path)
-	for ; err == nil && mount.ID != outsideID && mount.FSType == "fuse."+fileSystemName; count++ {
+	mount, err := FindContainingMount(path)
+	for ; err == nil && mount.ID != outsideID && mount.FSType == "fuse."+FileSystemName; count++ {
 		mount, err = findMount(mount.Parent)
 	}
 	return count
