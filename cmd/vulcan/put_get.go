@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
-	"syscall"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -24,12 +22,14 @@ bits, modification times and the symbolic links in a tree. An existing file is
 replaced as a whole, or not at all.`
 
 func newPutCommand(global *globalOptions) *cobra.Command {
-	return addTransferRun(global, putPathsOrStdin, &cobra.Command{
-		Use:     "put LOCAL_PATH... DESTINATION",
-		Short:   "Copy local files into the file system, without a mount",
-		Long:    "Copy local files into the file system, without a mount. The source - is stdin.\n" + transferHelp,
-		Example: "  vulcan put --recursive ./run42 /runs\n  samtools view -b in.sam | vulcan put - /runs/out.bam",
-	})
+	return addStreamSources(global, addTransferRun(global, transfer.Put, &cobra.Command{
+		Use:   "put [LOCAL_PATH...] DESTINATION",
+		Short: "Copy local files into the file system, without a mount",
+		Long: "Copy local files, or the output of --command, into the file system, without a mount.\n" +
+			"The source - is stdin, which needs --size unless it is a regular file.\n" + transferHelp,
+		Example: "  vulcan put --recursive ./run42 /runs\n" +
+			"  vulcan put --command 'samtools view -b in.sam' /runs/out.bam",
+	}))
 }
 
 func newGetCommand(global *globalOptions) *cobra.Command {
@@ -39,18 +39,6 @@ func newGetCommand(global *globalOptions) *cobra.Command {
 		Long:    "Copy files out of the file system, without a mount.\n" + transferHelp,
 		Example: "  vulcan get --recursive /runs/run42 .",
 	})
-}
-
-func putPathsOrStdin(
-	ctx context.Context, cluster *client.Client, sources []string, destination string, options transfer.Options,
-) (client.CopyResult, error) {
-	if len(sources) == 1 && sources[0] == "-" {
-		umask := syscall.Umask(0o077)
-		syscall.Umask(umask)
-		return transfer.PutStream(ctx, cluster, newPipelineReader(ctx, os.Stdin),
-			destination, 0o644&^os.FileMode(umask))
-	}
-	return transfer.Put(ctx, cluster, sources, destination, options)
 }
 
 type transferFunc func(

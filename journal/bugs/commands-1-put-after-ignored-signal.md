@@ -7,4 +7,5 @@
   overwrites it. SIGXFSZ, SIGVTALRM, SIGIO and SIGPWR now fail `put` too.
 - **Open.** SIGPIPE and SIGPROF. A closed connection raises SIGPIPE too, and the runtime does not pass SIGPROF to `os/signal`.
 - **Cost.** One read of `/proc` per start. `put` still fails if only the producer handles or ignores the signal.
-- **Test.** `TestPipelineReaderAcceptsASignalThatTheJobIgnores`. `TestPipelineReaderFailsAfterSIGPIPE` is an expected failure.
+- **Final fix.** Release 0.6.0 [replaces this mechanism](../put-of-a-stream.md), which closes the remaining cases.
+- **Test.** `TestPutSavesNoIncompleteInput`, `TestPutSavesCompleteInput`.

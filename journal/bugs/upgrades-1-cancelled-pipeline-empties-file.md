@@ -8,4 +8,5 @@
 - **Limit.** A producer that is killed before `put` gets its signal cannot be distinguished from one that has finished.
   Nor can a closed input, which the runtime replaces with `/dev/null`, from Python's `DEVNULL`.
 - **Cost.** About 10 ms per `put -`.
-- **Test.** `TestPipelineReaderReportsNoEndOfInputAfterASignal`, `TestPipelineReaderFailsAfterASignalThatTheRuntimeIgnores`
+- **Final fix.** Release 0.6.0 [replaces this mechanism](../put-of-a-stream.md), which closes the remaining cases.
+- **Test.** `TestPutSavesNoIncompleteInput`, `TestPutSavesCompleteInput`.

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/tools/transfer"
+)
+
+// streamOptions selects the input of a put that copies no local path.
+type streamOptions struct {
+	script             string
+	size               uint64
+	hasScript, hasSize bool
+}
+
+// addStreamSources lets the put command save stdin or the output of a script, instead of local paths.
+func addStreamSources(global *globalOptions, command *cobra.Command) *cobra.Command {
+	var stream streamOptions
+	flags, checkPaths, putPaths := command.Flags(), command.Args, command.RunE
+	flags.StringVar(&stream.script, "command", "", "save the output of this bash `script` if it succeeds")
+	flags.Uint64Var(&stream.size, "size", 0, "save stdin or the command's output only if it has this many `bytes`")
+	command.Args = func(command *cobra.Command, paths []string) error {
+		stream.hasScript, stream.hasSize = flags.Changed("command"), flags.Changed("size")
+		if stream.isSelected(paths) {
+			return stream.checkArguments(paths)
+		}
+		return checkPaths(command, paths)
+	}
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		if !stream.isSelected(paths) {
+			return putPaths(command, paths)
+		}
+		return global.withClient(func(ctx context.Context, cluster *client.Client, paths []string) error {
+			result, err := stream.saveInput(ctx, cluster, paths[len(paths)-1])
+			if err != nil {
+				return err
+			}
+			return global.printCopyResult("copied", result)
+		})(command, paths)
+	}
+	return command
+}
+
+func isStdinSource(paths []string) bool { return len(paths) == 2 && paths[0] == "-" }
+
+func (o streamOptions) isSelected(paths []string) bool {
+	return o.hasScript || o.hasSize || isStdinSource(paths)
+}
+
+func (o streamOptions) checkArguments(paths []string) error {
+	switch {
+	case o.hasScript && o.script == "":
+		return errors.New("--command is empty")
+	case o.hasScript && len(paths) != 1:
+		return fmt.Errorf("--command needs only the destination, but there are %d paths", len(paths))
+	case !o.hasScript && !isStdinSource(paths):
+		return errors.New("--size needs --command or the source -")
+	case o.hasScript || o.hasSize:
+		return nil
+	}
+	if info, err := os.Stdin.Stat(); err != nil || info.Mode().IsRegular() {
+		return err
+	}
+	return errors.New("stdin is not a regular file, so its end does not show that its producer has succeeded; " +
+		"run the producer with 'vulcan put --command SCRIPT DESTINATION', or give the expected --size")
+}
+
+func (o streamOptions) saveInput(
+	ctx context.Context, cluster *client.Client, destination string,
+) (_ client.CopyResult, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var input io.Reader = os.Stdin
+	if o.hasScript {
+		if input, err = transfer.StartProducer(ctx, o.script); err != nil {
+			return client.CopyResult{}, err
+		}
+	}
+	if o.hasSize {
+		input = transfer.RequireSize(input, o.size)
+	}
+	umask := syscall.Umask(0o077)
+	syscall.Umask(umask)
+	return transfer.PutStream(ctx, cluster, input, destination, 0o644&^os.FileMode(umask))
+}
