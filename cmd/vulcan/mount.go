@@ -14,8 +14,8 @@ func init() { registerCommand(groupNodes, newMountCommand) }
 
 func newMountCommand(options *globalOptions) *cobra.Command {
 	var (
-		flagValues   config.Mount
-		isBackground bool
+		flagValues                    config.Mount
+		isBackground, isPathImmutable bool
 	)
 	command := &cobra.Command{
 		Use:   "mount [PATH]",
@@ -42,10 +42,12 @@ that are open keep working until they are closed.`,
 		section.AllowSetID = section.AllowSetID || flagValues.AllowSetID
 		section.AllowDevices = section.AllowDevices || flagValues.AllowDevices
 		section.NoExec = section.NoExec || flagValues.NoExec
-		return daemon.RunMount(ctx, file, daemon.ReportReady)
+		return daemon.RunMount(ctx, file, isPathImmutable)
 	})
 	flags := command.Flags()
 	flags.BoolVar(&isBackground, "background", false, "return once the file system is mounted")
+	flags.BoolVar(&isPathImmutable, "immutable-mount-point", false,
+		"run chattr +i on the local directory, so that root's jobs cannot save there after an unmount")
 	flags.StringVar(&flagValues.Subdirectory, "subdirectory", "", "mount only this `directory` of the namespace")
 	flags.BoolVar(&flagValues.ReadOnly, "read-only", false, "refuse writes")
 	flags.BoolVar(&flagValues.RootSquash, "root-squash", false, "give root the permissions of user 65534")

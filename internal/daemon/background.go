@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"os/exec"
 	"strconv"
@@ -26,7 +27,7 @@ func IsBackgroundChild() bool {
 }
 
 // StartInBackground runs the command line of this process again in a new
-// session, and returns when that process calls ReportReady.
+// session, and returns when that process calls reportReady.
 func StartInBackground(ctx context.Context) error {
 	executable, err := os.Executable()
 	if err != nil {
@@ -67,8 +68,13 @@ func markDescriptorsCloseOnExec() {
 	}
 }
 
-// ReportReady lets the parent's StartInBackground return, if there is one.
-func ReportReady() {
+// reportReady lets the parent's StartInBackground return, or systemd's start of a unit with Type=notify.
+func reportReady() {
+	if socketPath := os.Getenv("NOTIFY_SOCKET"); socketPath != "" {
+		if err := notifyServiceManager(socketPath); err != nil {
+			slog.Error("cannot report the start to systemd", "socket", socketPath, "error", err)
+		}
+	}
 	if IsBackgroundChild() {
 		_ = os.Chdir("/") // A long-lived process must not keep its parent's directory busy.
 		syscall.CloseOnExec(readyDescriptor)
@@ -79,6 +85,16 @@ func ReportReady() {
 		_, _ = pipe.Write([]byte{0}) // The parent may have been killed.
 		pipe.Close()
 	}
+}
+
+func notifyServiceManager(socketPath string) error {
+	connection, err := net.DialUnix("unixgram", nil, &net.UnixAddr{Name: socketPath})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	_, err = connection.Write([]byte("READY=1"))
+	return err
 }
 
 // releaseCapturedStderr moves the log to syslog if the standard error is a pipe or

@@ -24,11 +24,12 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
-// RunMount serves a mount until it is unmounted. It calls onMounted once the
+// RunMount serves a mount until it is unmounted. It calls reportReady once the
 // mount serves. When ctx ends it stops, but goes on serving the files that are
 // still open, so that their writes are saved. Unless SIGINT ended ctx, the mount
 // point stays covered, because running jobs would save to the local disk beneath it.
-func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
+// isPathImmutable is the field of fuse.Options.
+func RunMount(ctx context.Context, file *config.File, isPathImmutable bool) error {
 	if file.Mount.Path == "" {
 		return errors.New("no mount point: pass a path or set the key mount.path")
 	}
@@ -77,6 +78,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 		go memorybudget.WatchBudget(watchContext, p.logger, client.Files.ApplyBudget)
 		server, err := fuse.Start(client, fuse.Options{
 			Path:              file.Mount.Path,
+			IsPathImmutable:   isPathImmutable,
 			Subdirectory:      file.Mount.Subdirectory,
 			ReadOnly:          file.Mount.ReadOnly || !p.endpoint.Identity.Scope.AllowsWrites(),
 			RootSquash:        file.Mount.RootSquash,
@@ -97,7 +99,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 			return err
 		}
 		p.logger.Info("mounted", "path", file.Mount.Path)
-		onMounted()
+		reportReady()
 		stop := context.AfterFunc(ctx, func() {
 			signal.Stop(interrupts) // This waits for a signal that is being delivered.
 			if len(interrupts) == 0 {
@@ -112,9 +114,6 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 		})
 		defer stop()
 		server.Wait()
-		if ctx.Err() == nil { // Another process has unmounted it.
-			lifecycle.ReleaseBareDirectory(file.Mount.Path)
-		}
 		return nil
 	})
 }

@@ -133,7 +133,11 @@ func (d *deployment) checkMountWithoutLogger(configPath string) {
 func (d *deployment) mountWithHelper(configPath, options string) string {
 	mountPath := d.t.TempDir()
 	d.runMountHelper(configPath, mountPath, options)
-	d.t.Cleanup(func() { require.NoError(d.t, lifecycle.Detach(mountPath)) })
+	d.t.Cleanup(func() {
+		require.NoError(d.t, lifecycle.Detach(mountPath))
+		require.ErrorIs(d.t, os.WriteFile(filepath.Join(mountPath, "local"), nil, 0o644), unix.EPERM)
+		require.NoError(d.t, exec.Command("chattr", "-i", mountPath).Run())
+	})
 	return mountPath
 }
 

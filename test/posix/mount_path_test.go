@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
@@ -36,7 +35,8 @@ func TestMountStartsThroughALinkThatEndsInADot(t *testing.T) {
 		isMounted = strings.Contains(log, `"mounted"`)
 		return isMounted || strings.Contains(log, "not connected")
 	})
-	knownbug.ExpectIntermittentFailure(t, "commands-5", !isMounted, "a killed mount does not restart")
+	require.True(t, isMounted)
+	require.Equal(t, "saved", loadFile(t, f.a+"/file"))
 }
 
 func TestMoveOntoItselfFromARootSquashMountIsRefused(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/pathname"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/placeholder"
@@ -31,7 +33,7 @@ type Mount struct {
 
 // PrepareMount checks that this process can mount at path.
 func PrepareMount(path string, logger *slog.Logger) (*Mount, error) {
-	resolvedPath, err := pathname.MakeAbsolute(path)
+	resolvedPath, err := resolveMountPoint(path)
 	if err != nil {
 		return nil, fmt.Errorf("resolve mount point %q: %w", path, err)
 	}
@@ -50,6 +52,25 @@ func PrepareMount(path string, logger *slog.Logger) (*Mount, error) {
 	return m, nil
 }
 
+// resolveMountPoint returns an absolute path whose last component is no symbolic link. The kernel would ask a dead
+// mount for permission to resolve a link that ends in "/.".
+func resolveMountPoint(path string) (string, error) {
+	const maxLinkCount = 40
+	for range maxLinkCount {
+		absolutePath, err := pathname.MakeAbsolute(path)
+		if err != nil {
+			return "", err
+		}
+		if path, _ = os.Readlink(absolutePath); path == "" { // checkMountPoint reports other errors.
+			return absolutePath, nil
+		}
+		if !filepath.IsAbs(path) {
+			path = filepath.Dir(absolutePath) + "/" + path
+		}
+	}
+	return "", syscall.ELOOP
+}
+
 // GetPath returns the absolute path of the mount point.
 func (m *Mount) GetPath() string { return m.path }
 
@@ -58,7 +79,7 @@ func (m *Mount) Attach(mount func(mountPoint string) error) error {
 	if os.Geteuid() == 0 && isDeadMount(m.path) {
 		return mount(m.path)
 	}
-	hiddenNames, err := mountWithPlaceholder(m.path, m.logger, mount)
+	hiddenNames, err := mountWithPlaceholder(m.path, mount)
 	if len(hiddenNames) > 0 {
 		m.logger.Error("the mount hides files on the local disk, which are not in Vulcan; "+
 			"unmount it to move them", "path", m.path, "names", fmt.Sprintf("%q", hiddenNames))
@@ -66,8 +87,8 @@ func (m *Mount) Attach(mount func(mountPoint string) error) error {
 	return err
 }
 
-// CompleteStart must follow Attach once the mount serves. getDevice returns its st_dev. stopped must be closed
-// when the kernel ends the connection.
+// CompleteStart must follow Attach once the mount serves. getDevice returns its st_dev. stopped must be closed when
+// the kernel ends the connection.
 func (m *Mount) CompleteStart(getDevice func() (uint64, error), stopped <-chan struct{}) {
 	m.startWatchdog(getDevice, stopped)
 	m.coversDeadMount = m.coversDeadMount && countVulcanMounts(m.path) > 1

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,8 +15,6 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
-
-	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/placeholder"
 )
 
 // A stopped or killed process leaves a dead mount, which fails every call with ENOTCONN.
@@ -30,7 +27,6 @@ func Detach(path string) error {
 	if err := detachTopMount(path); err != nil {
 		return err
 	}
-	defer ReleaseBareDirectory(path)
 	return detachDeadMounts(path)
 }
 
@@ -129,73 +125,6 @@ func countVulcanMounts(path string) (count int) {
 		mount, err = findMount(mount.Parent)
 	}
 	return count
-}
-
-// mountWithPlaceholder is mountOnBareDirectory, but replaces a dead mount at a staging path if it can.
-func mountWithPlaceholder(
-	path string, logger *slog.Logger, mount func(mountPoint string) error,
-) (hiddenNames []string, err error) {
-	if isDeadMount(path) || isWriteProtected(path) {
-		resolvedPath, stagingPath, err := placeholder.Install(path)
-		if err == nil {
-			hiddenNames, err = mountOnBareDirectory(stagingPath, func() error { return mount(stagingPath) })
-			return hiddenNames, errors.Join(err, placeholder.Remove(resolvedPath))
-		}
-		logger.Warn("jobs can save to the local directory during this restart", "path", path, "error", err)
-	}
-	return mountOnBareDirectory(path, func() error { return mount(path) })
-}
-
-// isWriteProtected reports whether path has the mode that a user's failed or killed restart leaves.
-func isWriteProtected(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && os.Getuid() != 0 && info.Mode()&unix.S_IWUSR == 0
-}
-
-// mountOnBareDirectory detaches any dead mounts at path and calls mount. It returns some of
-// the local names that the mount hides, which jobs may have saved while path was uncovered.
-//
-// A user's directory is left read-only, so that it refuses saves once a successor has uncovered
-// it. It is writable only during mount, because fusermount3 requires that.
-func mountOnBareDirectory(path string, mount func() error) (hiddenNames []string, _ error) {
-	const maxNameCount = 10
-	isRestart := isDeadMount(path)
-	if err := detachDeadMounts(path); err != nil {
-		return nil, err
-	}
-	directory, openErr := os.Open(path)
-	if openErr != nil {
-		return nil, mount() // A mount point need not be readable.
-	}
-	defer directory.Close()
-	setOwnerWritePermission(directory, true)
-	err := mount()
-	if err == nil || isRestart {
-		setOwnerWritePermission(directory, false)
-	}
-	if err == nil {
-		hiddenNames, _ = directory.Readdirnames(maxNameCount) // An empty directory gives io.EOF.
-	}
-	return hiddenNames, err
-}
-
-// setOwnerWritePermission does nothing for root, whom no mode stops, or if another user owns directory.
-func setOwnerWritePermission(directory *os.File, isWritable bool) {
-	info, err := directory.Stat()
-	if err == nil && os.Getuid() != 0 && isWritable != (info.Mode()&unix.S_IWUSR != 0) {
-		_ = directory.Chmod(info.Mode() ^ unix.S_IWUSR)
-	}
-}
-
-// ReleaseBareDirectory makes path writable again if its last mount is gone.
-func ReleaseBareDirectory(path string) {
-	if isMounted, err := mountinfo.Mounted(path); isMounted || err != nil {
-		return
-	}
-	if directory, err := os.Open(path); err == nil {
-		defer directory.Close()
-		setOwnerWritePermission(directory, true)
-	}
 }
 
 // runInPrivateMountNamespace calls run on a thread that exits afterwards, with its namespace.

@@ -3,7 +3,9 @@ package lifecycle
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"testing"
@@ -116,9 +118,24 @@ func TestBareDirectoryOfAUserIsWritableOnlyWhileMounting(t *testing.T) {
 	_, err = mountOnBareDirectory(path, func() error { return cmp.Or(unix.Access(path, unix.W_OK), error(unix.EINTR)) })
 	require.ErrorIs(t, err, unix.EINTR)
 	require.ErrorIs(t, unix.Access(path, unix.W_OK), unix.EACCES, "a successor has failed")
+}
 
-	ReleaseBareDirectory(path)
-	require.NoError(t, unix.Access(path, unix.W_OK))
+func TestUnmountedDirectoryRefusesLocalSaves(t *testing.T) {
+	path := t.TempDir()
+	require.NoError(t, cmp.Or(os.Chmod(filepath.Dir(path), 0o755), os.Chmod(path, 0o777)))
+	mount, err := PrepareMount(path, slog.Default())
+	require.NoError(t, err)
+	attachAndDetach := func() {
+		require.NoError(t, mount.Attach(func(string) error { addDeadMount(t, path); return nil }))
+		require.NoError(t, Detach(path))
+	}
+	attachAndDetach()
+	require.False(t, canUserSave(path))
+
+	require.NoError(t, mount.MakeDirectoryImmutable())
+	defer func() { require.NoError(t, exec.Command("chattr", "-i", path).Run()) }()
+	attachAndDetach()
+	require.ErrorIs(t, os.WriteFile(path+"/output", nil, 0o644), unix.EPERM)
 }
 
 func TestDirectoryWithThePlaceholderModeCanBeMounted(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/placeholder"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // Only root may be able to open /dev/fuse. So an unprivileged child process runs the restart,
@@ -37,7 +35,7 @@ func init() {
 	path := os.Args[1]
 	err := placeholder.Remove(path)
 	if err == nil {
-		_, err = mountWithPlaceholder(path, slog.Default(), func(mountPoint string) error {
+		_, err = mountWithPlaceholder(path, func(mountPoint string) error {
 			fmt.Fprintln(os.NewFile(4, "requests"), "mount", mountPoint)
 			_, err := os.NewFile(3, "replies").Read(make([]byte, 1))
 			return err
@@ -152,9 +150,11 @@ func TestFailedRestartOfAUserMountRestoresTheDirectory(t *testing.T) {
 func TestRestartOfAUserMountInAReadOnlyParent(t *testing.T) {
 	path := createDeadUserMount(t)
 	require.NoError(t, os.Chmod(filepath.Dir(path), 0o555))
-	require.NoError(t, restartAsUser(t, path, func(*os.Process) bool {
-		knownbug.ExpectFailure(t, "disks-7", canUserSave(path), "the directory is writable while fusermount3 runs")
-		return true
-	}))
+	require.Error(t, restartAsUser(t, path, func(*os.Process) bool { return true }))
+	require.True(t, isDeadMount(path))
+	require.False(t, canUserSave(path))
+
+	require.NoError(t, Detach(path))
+	require.NoError(t, restartAsUser(t, path, func(*os.Process) bool { return true }))
 	requireCompletedRestart(t, path)
 }
