@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
@@ -67,7 +68,7 @@ func (s *snapshotService) send(transfer *core.SnapshotTransfer) error {
 }
 
 func (s *snapshotService) sendPage(address string, page *multiraftpb.SnapshotPage, payload []byte) error {
-	ctx, cancel := context.WithTimeout(s.host.ctx, snapshotPageTimeout)
+	ctx, cancel := rpc.WithStallTimeout(s.host.ctx, snapshotPageTimeout)
 	defer cancel()
 	s.host.metrics.snapshotBytes.Add(float64(len(payload)))
 	_, _, err := multiraftpb.SendSnapshotPage.Call(ctx, s.host.pool, address, page, payload)

@@ -87,10 +87,12 @@ func (c *clientConnection) call(ctx context.Context, h header, request Message, 
 		// Rounded up, so that the caller's deadline expires first.
 		h.timeoutMilliseconds = uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
 	}
+	progress := beginProgress(ctx, c)
 	if err := c.writeFrame(ctx, h, request, payload); err != nil {
 		c.takeCall(h.callID)
 		return frame{}, err
 	}
+	progress.recordQueuedRequest()
 	select {
 	case reply, ok := <-replies:
 		if !ok {

@@ -156,6 +156,10 @@ func (f *frame) release() {
 // readBody reads the rest of the frame that h begins.
 func (c *connection) readBody(h header) (frame, error) {
 	f := frame{header: h}
+	if h.payloadBytes > 0 {
+		c.socket.bodyStartTime = time.Now()
+		defer func() { c.socket.bodyStartTime = time.Time{} }()
+	}
 	var err error
 	if f.message, err = c.readBytes(h.messageBytes); err != nil {
 		return frame{}, err

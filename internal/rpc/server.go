@@ -18,17 +18,19 @@ import (
 const (
 	// serverBulkBudgetBytes limits the bulk requests in flight on all connections.
 	serverBulkBudgetBytes = 128 << 20
-	acceptRetryDelay      = 100 * time.Millisecond
+	// slowBodyBudgetBytes limits those that have taken over bodyTimeout to arrive.
+	slowBodyBudgetBytes = 256 << 20
+	acceptRetryDelay    = 100 * time.Millisecond
 )
 
 // Server answers the calls that a process receives.
 type Server struct {
-	endpoint   *Endpoint
-	handlers   sync.Map // MethodID to *handler
-	bulkBudget *semaphore.Weighted
-	observer   atomic.Pointer[Observer]
-	scopeGuard atomic.Pointer[ScopeGuard]
-	auditor    atomic.Pointer[Auditor]
+	endpoint                   *Endpoint
+	handlers                   sync.Map // MethodID to *handler
+	bulkBudget, slowBodyBudget *semaphore.Weighted
+	observer                   atomic.Pointer[Observer]
+	scopeGuard                 atomic.Pointer[ScopeGuard]
+	auditor                    atomic.Pointer[Auditor]
 	// ctx ends when the server closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -53,6 +55,7 @@ func newServer(endpoint *Endpoint) *Server {
 	server := &Server{
 		endpoint:        endpoint,
 		bulkBudget:      semaphore.NewWeighted(serverBulkBudgetBytes),
+		slowBodyBudget:  semaphore.NewWeighted(slowBodyBudgetBytes),
 		connectionLimit: newConnectionLimit(),
 		startTime:       time.Now(),
 	}

@@ -25,8 +25,6 @@ const (
 	maxCallsInFlight = 4096
 	// Beyond connectionBudgetBytes of requests in flight, the server stops reading.
 	connectionBudgetBytes = 32 << 20
-	// bodyTimeout frees the budget that a stalled sender of a bulk request holds.
-	bodyTimeout = 10 * time.Second
 )
 
 // serverConnection admits and runs the calls of one connection.
@@ -232,30 +230,11 @@ type serverCall struct {
 	request    frame
 	ctx        context.Context
 	cancel     context.CancelFunc
+	// payloadBudget holds the request's payload, if it has one.
+	payloadBudget *semaphore.Weighted
 	// A limited call counts against the admission limit, in the generation in which it started.
 	isLimited  bool
 	generation uint64
-}
-
-// readRequest reserves memory for the body of the frame that h begins, and reads it.
-func (call *serverCall) readRequest(h header) (err error) {
-	c := call.connection
-	if err := c.budget.Acquire(c.ctx, int64(h.messageBytes+h.payloadBytes)); err != nil {
-		return err
-	}
-	if h.payloadBytes == 0 {
-		call.request, err = c.readBody(h)
-		return err
-	}
-	if err := c.server.bulkBudget.Acquire(c.ctx, int64(h.payloadBytes)); err != nil {
-		return err
-	}
-	timer := time.AfterFunc(bodyTimeout, c.close)
-	defer timer.Stop()
-	if call.request, err = c.readBody(h); err != nil {
-		c.server.bulkBudget.Release(int64(h.payloadBytes))
-	}
-	return err
 }
 
 func (call *serverCall) runHandler() (Message, []byte, error) {
@@ -276,7 +255,7 @@ func (call *serverCall) run() {
 	call.request.release()
 	c.budget.Release(int64(h.messageBytes + h.payloadBytes))
 	if h.payloadBytes > 0 {
-		c.server.bulkBudget.Release(int64(h.payloadBytes))
+		call.payloadBudget.Release(int64(h.payloadBytes))
 	}
 
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -45,6 +46,13 @@ type socket struct {
 	expectsBulk bool
 	readBuffer  []byte
 	unread      []byte // the tail of readBuffer
+	// bodyStartTime is zero unless the reader is within the body of a frame with a payload.
+	bodyStartTime time.Time
+
+	// slowBodyReadTime is when bytes last arrived for a body that had taken slowBodyDuration, or nil.
+	slowBodyReadTime atomic.Pointer[time.Time]
+	// writtenBytes is the length of the outgoing stream, with what is still queued.
+	writtenBytes atomic.Uint64
 
 	mu struct {
 		sync.Mutex
@@ -75,10 +83,10 @@ func newSocket(connection *net.TCPConn) (*socket, error) {
 func (s *socket) Read(destination []byte) (int, error) {
 	if len(s.unread) == 0 {
 		if !s.expectsBulk {
-			return s.Conn.Read(destination)
+			return s.readFromKernel(destination)
 		}
 		s.readBuffer = bufpool.Get(largeChunkBytes)
-		byteCount, err := s.Conn.Read(s.readBuffer)
+		byteCount, err := s.readFromKernel(s.readBuffer)
 		if byteCount == 0 {
 			return 0, err
 		}
@@ -90,6 +98,14 @@ func (s *socket) Read(destination []byte) (int, error) {
 		s.readBuffer, s.unread = nil, nil
 	}
 	return byteCount, nil
+}
+
+func (s *socket) readFromKernel(destination []byte) (int, error) {
+	byteCount, err := s.Conn.Read(destination)
+	if byteCount > 0 && !s.bodyStartTime.IsZero() && time.Since(s.bodyStartTime) >= slowBodyDuration {
+		s.slowBodyReadTime.Store(new(time.Now()))
+	}
+	return byteCount, err
 }
 
 func (s *socket) Write(ciphertext []byte) (int, error) {
@@ -109,6 +125,7 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 	}
 	s.mu.chunks[last] = append(s.mu.chunks[last], ciphertext...)
 	s.mu.queuedBytes += len(ciphertext)
+	s.writtenBytes.Add(uint64(len(ciphertext)))
 	isChunkFull := len(s.mu.chunks[last]) >= largeChunkBytes
 	s.mu.Unlock()
 	if isChunkFull || s.isHandshaking {

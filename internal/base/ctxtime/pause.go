@@ -81,13 +81,16 @@ func WithRunningTimeout(parent context.Context, timeout time.Duration) (context.
 		}
 		cancel(context.DeadlineExceeded)
 	})
-	return timeoutContext{ctx, parent}, func() {
+	return ReportTimeoutCause(ctx, parent), func() {
 		timer.Stop()
 		cancel(nil)
 	}
 }
 
-// timeoutContext reports the cause context.DeadlineExceeded as its error.
+// ReportTimeoutCause wraps ctx, the result of context.WithCancelCause(parent), so that the cause
+// context.DeadlineExceeded is also its error.
+func ReportTimeoutCause(ctx, parent context.Context) context.Context { return timeoutContext{ctx, parent} }
+
 type timeoutContext struct {
 	context.Context
 	parent context.Context

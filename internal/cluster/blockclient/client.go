@@ -8,7 +8,7 @@
 //     a refreshed map has denied having a good copy (B3).
 //
 // All three run as a quorum call (quorum.go), which goes on to the next
-// candidate when a node fails or is slow, and fails after Options.Timeout.
+// candidate when a node fails or is slow, and fails after Options.Timeout without progress.
 package blockclient
 
 import (
@@ -49,7 +49,7 @@ type MapSource interface {
 type Options struct {
 	Pool *rpc.Pool
 	Maps MapSource
-	// Timeout bounds each call with all its retries. The default is 60 s.
+	// Timeout bounds each call with all its retries, from its last progress on the link. The default is 60 s.
 	Timeout time.Duration
 	// PeerAddress is where this process serves the whole blocks that it gets, or "".
 	PeerAddress string
@@ -70,6 +70,7 @@ type Client struct {
 	// still serves gets.
 	puts, stamps, gets *nodeTracker
 	prober             *prober
+	uploads, downloads *transferWindow
 }
 
 // New returns a client. It has no background work and needs no Close.
@@ -83,6 +84,8 @@ func New(options Options) *Client {
 		hedgeBudget: &hedgeBudget{tokens: rate.NewLimiter(hedgeTokensPerSecond, hedgeTokenBurst)},
 		trialBudget: rate.NewLimiter(trialsPerSecond, trialBurst),
 		prober:      prober,
+		uploads:     newTransferWindow(),
+		downloads:   newTransferWindow(),
 		puts:        newNodeTracker(prober),
 		stamps:      newNodeTracker(prober),
 		gets:        newNodeTracker(prober),
@@ -99,6 +102,7 @@ func (c *Client) Put(ctx context.Context, hash block.Hash, data []byte, epoch id
 		byteCount:     len(data),
 		requiredCount: placement.CopyCount,
 		tracker:       c.puts,
+		window:        c.uploads,
 		listNodes: func(clusterMap *placement.Map) []*placement.Node {
 			return c.puts.sortByHealth(clusterMap.GetCandidates(placement.GetGroup(hash)))
 		},
@@ -166,6 +170,7 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 		byteCount:     part.Length,
 		requiredCount: 1,
 		tracker:       c.gets,
+		window:        c.downloads,
 		isRedirected:  redirected.isActive,
 		listNodes: func(clusterMap *placement.Map) []*placement.Node {
 			holders := clusterMap.GetHolders(placement.GetGroup(part.Hash))

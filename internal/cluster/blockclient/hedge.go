@@ -19,7 +19,8 @@ import (
 //
 // With maxFailedNodeCount hedged attempts in flight only the last rule applies:
 // so many unresponsive nodes point at overload, of them or of the client.
-// spare.go has the exception for writes.
+// spare.go has the exception for writes. An attempt whose transfer is progressing also needs a trial of its
+// transferWindow.
 const (
 	maxFailedNodeCount = placement.CopyCount - 1
 
@@ -116,6 +117,10 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 		}
 		running.recheckTime = now.Add(recheckInterval)
 		running.observedAge = max(running.observedAge+recheckInterval, q.getCheckDelay())
+		isTransferring := running.observedAge >= probeDelay && q.window != nil && running.isTransferring(now)
+		if isTransferring && !q.window.allowsTrial() {
+			continue
+		}
 		if q.isHedgingSuspended(running, now) && (isSpareTaken || !q.canUseSpare(running, now)) {
 			continue
 		}
@@ -128,6 +133,10 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 		if running.isHedged {
 			q.client.metrics.hedges.WithLabelValues(q.name).Inc()
 			isSpareTaken = true
+			if isTransferring {
+				q.hasHedgedTransfer = true
+				q.window.recordTrial()
+			}
 		}
 	}
 }

@@ -13,12 +13,15 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
 const (
 	minBackoff     = 10 * time.Millisecond
 	maxBackoff     = 500 * time.Millisecond
 	refreshTimeout = time.Second
+	// progressCheckInterval is how often a long operation asks whether its transfers are progressing.
+	progressCheckInterval = time.Second
 	// refusedPassLimit is the number of consecutive passes that must be
 	// refused before a call fails. One is not enough: repair can move a block
 	// from a node that the pass has yet to try to one that it has tried.
@@ -34,6 +37,8 @@ type operation struct {
 	// isSinglePass makes the call fail as soon as its candidates are exhausted.
 	isSinglePass bool
 	tracker      *nodeTracker
+	// window is nil if the operation transfers no block.
+	window *transferWindow
 	// isRedirected, if not nil, reports whether an attempt is following a
 	// redirect. It watches its source itself, so none is hedged meanwhile.
 	isRedirected func() bool
@@ -57,6 +62,7 @@ type attempt struct {
 	observedAge time.Duration
 	// isHedged is set once another node may be tried instead of this one.
 	isHedged bool
+	progress rpc.Progress
 	// data and err are set before the attempt is sent to quorum.results.
 	data []byte
 	err  error
@@ -85,6 +91,10 @@ type quorum struct {
 	lowestLatency time.Duration
 	// hasTrialToken lets the operation hedge each attempt that reaches trialDelay.
 	hasTrialToken bool
+	// hasSlot is true while the operation counts against its window.
+	hasSlot bool
+	// hasHedgedTransfer is set by the hedge of an attempt that was progressing.
+	hasHedgedTransfer bool
 
 	// failed holds the nodes on which an attempt since recoveryTime has ended without an answer.
 	failed []ids.NodeID
@@ -116,10 +126,14 @@ func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
 		results:        make(chan *attempt, op.requiredCount),
 		typicalLatency: op.tracker.getMedianLatency(op.byteCount),
 	}
+	if err := q.enterWindow(ctx); err != nil {
+		return nil, err
+	}
+	defer q.leaveWindow(false)
 	c.hedgeBudget.recordCall()
 	q.beginPass(c.options.Maps.Map())
 	ctx, cancel := context.WithCancel(ctx)
-	err := q.waitForSuccess(ctx, ctxtime.NewDeadline(c.options.Timeout))
+	err := q.waitForSuccess(ctx)
 	cancel()
 	for range q.inFlight {
 		bufpool.Put((<-q.results).data)
@@ -128,11 +142,22 @@ func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
 	return q.data, err
 }
 
-func (q *quorum) waitForSuccess(ctx context.Context, deadline ctxtime.Deadline) error {
-	timer := time.NewTimer(q.client.options.Timeout)
+func (q *quorum) waitForSuccess(ctx context.Context) error {
+	timeout := q.client.options.Timeout
+	deadline, checkTime := ctxtime.NewDeadline(timeout), time.Now()
+	checkInterval := min(progressCheckInterval, timeout/2)
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	for len(q.succeeded) < q.requiredCount {
 		now := time.Now()
+		if now.Sub(checkTime) >= checkInterval {
+			if progressTime := q.getLastProgressTime(); progressTime.After(checkTime) {
+				deadline = ctxtime.NewDeadline(timeout)
+			} else if now.Sub(progressTime) >= maxTransferPause {
+				q.leaveWindow(false)
+			}
+			checkTime = now
+		}
 		if deadline.HasPassed() {
 			return q.describeFailure(fserr.Unavailable, q.lastFailure)
 		}
@@ -146,7 +171,7 @@ func (q *quorum) waitForSuccess(ctx context.Context, deadline ctxtime.Deadline) 
 				return err
 			}
 		}
-		timer.Reset(time.Until(q.getNextEventTime(deadline.GetTime())))
+		timer.Reset(min(time.Until(q.getNextEventTime(deadline.GetTime())), checkInterval-time.Since(checkTime)))
 		select {
 		case finished := <-q.results:
 			q.recordResult(finished)
@@ -219,7 +244,7 @@ func (q *quorum) startAttempt(ctx context.Context, node *placement.Node, now tim
 	q.inFlight = append(q.inFlight, started)
 	q.tracker.beginAttempt(node.ID, now)
 	go func() {
-		started.data, started.err = q.call(ctx, version, node)
+		started.data, started.err = q.call(started.progress.Observe(ctx), version, node)
 		q.tracker.endAttempt(node.ID)
 		q.results <- started
 	}()
@@ -232,6 +257,9 @@ func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
 		return q.describeFailure(fserr.Unavailable, q.lastFailure)
 	case q.nextPassTime.IsZero():
 		block.ReportStall(ctx)
+		if len(q.inFlight) == 0 {
+			q.leaveWindow(false)
+		}
 		q.backoff = min(max(2*q.backoff, minBackoff), maxBackoff)
 		if q.countHedgedAttempts() > maxFailedNodeCount {
 			q.backoff = minStalledDelay // The others have just refused, and retries add to the overload.
@@ -308,6 +336,7 @@ func (q *quorum) recordResult(finished *attempt) {
 	q.data = finished.data
 	if len(q.succeeded) == q.requiredCount {
 		q.recordHungNodes(latency, now)
+		q.recordFinalTransfer(finished, now)
 	}
 }
 

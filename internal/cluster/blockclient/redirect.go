@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
@@ -113,7 +114,12 @@ func (g *redirectedGet) findSource(
 
 // fetchFromCache gets the block from a mount or a cache node and verifies it (B2).
 func (g *redirectedGet) fetchFromCache(ctx context.Context, address string, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := g.client.prober.watchServer(ctx, address, timeout)
+	var cancel context.CancelFunc
+	if g.client.downloads.isLinkSlow() {
+		ctx, cancel = rpc.WithStallTimeout(ctx, timeout) // No other source would be faster.
+	} else {
+		ctx, cancel = g.client.prober.watchServer(ctx, address, timeout)
+	}
 	defer cancel()
 	request := &storagepb.GetCachedRequest{Hash: g.whole.Hash[:], Length: uint32(g.whole.Length)}
 	_, payload, err := storagepb.GetCached.Call(ctx, g.client.options.Pool, address, request, nil)

@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -107,7 +108,7 @@ func (c *Client) fetchMarksPage(
 	ctx context.Context, holder string, request *controlpb.GetMarksRequest,
 ) (*controlpb.GetMarksResponse, []byte, error) {
 	callNode := func(address string) (*controlpb.GetMarksResponse, []byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, marksPageTimeout)
+		ctx, cancel := rpc.WithStallTimeout(ctx, marksPageTimeout)
 		defer cancel()
 		if request.HolderAddress = ""; address != holder {
 			request.HolderAddress = holder

@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
@@ -194,7 +195,7 @@ func (repairer *Repairer) fetchBlock(
 }
 
 func (repairer *Repairer) fetchFrom(ctx context.Context, holder *placement.Node, offered blockstore.Info) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := rpc.WithStallTimeout(ctx, fetchTimeout)
 	defer cancel()
 	pool := repairer.options.Pool
 	_, data, err := storagepb.Get.Call(ctx, pool, holder.Address, &storagepb.GetRequest{Hash: offered.Hash[:]}, nil)
