@@ -89,7 +89,9 @@ func WithRunningTimeout(parent context.Context, timeout time.Duration) (context.
 
 // ReportTimeoutCause wraps ctx, the result of context.WithCancelCause(parent), so that the cause
 // context.DeadlineExceeded is also its error.
-func ReportTimeoutCause(ctx, parent context.Context) context.Context { return timeoutContext{ctx, parent} }
+func ReportTimeoutCause(ctx, parent context.Context) context.Context {
+	return timeoutContext{ctx, parent}
+}
 
 type timeoutContext struct {
 	context.Context

@@ -12,8 +12,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -73,22 +71,11 @@ func Load(path string) (*File, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	for _, field := range file.listPathFields() {
-		if *field != "" && !filepath.IsAbs(*field) {
-			*field = filepath.Join(filepath.Dir(path), *field)
+		if err := field.makeAbsolute(filepath.Dir(path)); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	return file, nil
-}
-
-func (f *File) listPathFields() []*string {
-	fields := []*string{
-		&f.CredentialsFile, &f.AuthorityFile, &f.DataDirectory, &f.Mount.Path, &f.Client.DiskCacheDirectory,
-		&f.Meta.AuditLogFile,
-	}
-	for index := range f.DataDirectories {
-		fields = append(fields, &f.DataDirectories[index])
-	}
-	return fields
 }
 
 // ListDataDirectories returns the value of data_directory or of data_directories.
@@ -119,9 +106,7 @@ func (f *File) CheckDataDirectories(role pki.Role) error {
 // CheckFailureDomain returns an error if failure_domain has invisible characters. Two names
 // that look equal would then be two domains, and one rack could hold several copies of a block.
 func (f *File) CheckFailureDomain() error {
-	name := f.FailureDomain
-	isUnprintable := func(character rune) bool { return !unicode.IsPrint(character) }
-	if !utf8.ValidString(name) || strings.ContainsFunc(name, isUnprintable) || name != strings.TrimSpace(name) {
+	if name := f.FailureDomain; hasInvisibleCharacters(name) {
 		return fmt.Errorf("failure_domain is %q, expected printable characters and no leading or trailing space", name)
 	}
 	return nil
@@ -145,6 +130,9 @@ func (f *File) Validate() error {
 		if key, address := optional[0], optional[1]; address != "" {
 			problems = append(problems, CheckAddress(key, address))
 		}
+	}
+	for _, field := range f.listPathFields() {
+		problems = append(problems, field.checkSyntax())
 	}
 	return errors.Join(problems...)
 }

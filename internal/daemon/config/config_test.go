@@ -36,20 +36,24 @@ func TestFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 
 func TestErrorNamesTheKey(t *testing.T) {
 	for text, expected := range map[string]string{
-		minimalText + "port = \"a:1\"":                    `line 3: unknown key "port"`,
-		minimalText + "[storage]\nsize = 1":               `line 4: unknown key "storage.size"`,
-		minimalText + "[storage]\ncapacity = \"1,5 TB\"":  "capacity",
-		minimalText + "[storage]\ncapacity = -1":          "capacity",
-		minimalText + "[storage]\ncapacity = 28":          "storage.capacity: the size 28 needs a unit",
-		minimalText + "[storage]\ncapacity = \"1.5\"":     "needs a unit",
-		minimalText + "[meta]\nretention = \"-7d\"":       "retention",
-		minimalText + "[meta]\nretention = \"300000d\"":   "retention",
-		minimalText + "[client]\ntimeout = 60":            "timeout",
-		minimalText + "address = \"host\"":                `address has "host"`,
-		minimalText + "address = 7400":                    "address",
-		minimalText + "log_level = \"loud\"":              "log_level",
-		"credentials_file = \"node.pem\"":                 "meta_addresses",
-		strings.Replace(minimalText, "7400", "740000", 1): "meta_addresses",
+		minimalText + "port = \"a:1\"":                               `line 3: unknown key "port"`,
+		minimalText + "[storage]\nsize = 1":                          `line 4: unknown key "storage.size"`,
+		minimalText + "[storage]\ncapacity = \"1,5 TB\"":             "capacity",
+		minimalText + "[storage]\nbackground_rate = '500 Mb'":        `"500 Mb" is in bits`,
+		minimalText + "[mount]\nread_only = true\nRead_Only = false": `unknown key "mount.Read_Only"`,
+		minimalText + "[Mount]\nread_only = true":                    `unknown key "Mount"`,
+		minimalText + "[client]\ntimeout = '1 5 s'":                  "timeout",
+		minimalText + "[storage]\ncapacity = -1":                     "capacity",
+		minimalText + "[storage]\ncapacity = 28":                     "storage.capacity: the size 28 needs a unit",
+		minimalText + "[storage]\ncapacity = \"1.5\"":                "needs a unit",
+		minimalText + "[meta]\nretention = \"-7d\"":                  "retention",
+		minimalText + "[meta]\nretention = \"300000d\"":              "retention",
+		minimalText + "[client]\ntimeout = 60":                       "timeout",
+		minimalText + "address = \"host\"":                           `address has "host"`,
+		minimalText + "address = 7400":                               "address",
+		minimalText + "log_level = \"loud\"":                         "log_level",
+		"credentials_file = \"node.pem\"":                            "meta_addresses",
+		strings.Replace(minimalText, "7400", "740000", 1):            "meta_addresses",
 	} {
 		_, err := parseFile([]byte(text))
 		require.ErrorContains(t, err, expected, text)
@@ -60,6 +64,7 @@ func TestDurationUnits(t *testing.T) {
 	for text, expected := range map[string]time.Duration{
 		"7d": 168 * time.Hour, "1w": 168 * time.Hour, "1.5d": 36 * time.Hour, "1d12h": 36 * time.Hour,
 		"1.5h": 90 * time.Minute, "250ms": 250 * time.Millisecond, "0": 0,
+		"60 s": time.Minute, "1 min": time.Minute, "7 days": 168 * time.Hour, "1\u00a0h 30 min ": 90 * time.Minute,
 	} {
 		file, err := parseFile([]byte(minimalText + "[meta]\nretention = '" + text + "'"))
 		require.NoError(t, err, text)

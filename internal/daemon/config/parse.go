@@ -30,7 +30,29 @@ func parseFile(contents []byte) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", findInvalidKey(decoded), err)
 	}
+	var document map[string]any
+	if err := toml.Unmarshal(decoded, &document); err != nil {
+		return nil, err
+	}
+	if err := checkKeyCase("", document); err != nil {
+		return nil, err
+	}
 	return file, file.Validate()
+}
+
+// checkKeyCase refuses keys that are not in lower case. The decoder matches them to fields regardless of case,
+// but does not see two spellings as a repeated key, so one would override the other.
+func checkKeyCase(prefix string, table map[string]any) error {
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		if expected := strings.ToLower(key); key != expected {
+			return fmt.Errorf("unknown key %q, expected %q", prefix+key, prefix+expected)
+		}
+		section, _ := table[key].(map[string]any)
+		if err := checkKeyCase(prefix+key+".", section); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findInvalidKey returns the first key whose value fails to decode on its own.
