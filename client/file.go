@@ -93,11 +93,12 @@ func (f *File) getActor() openfile.Actor {
 	return openfile.Actor{Caller: f.client.caller}
 }
 
-// reportRead keeps another client's prompt save from taking an mtime that precedes this read.
+// reportRead advances the atime, and keeps another client's prompt save from taking an earlier mtime.
 func (f *File) reportRead() {
 	if now := f.client.core.Clock.Now(); time.Duration(now-f.readReportNs.Load()) >= readReportInterval {
 		f.readReportNs.Store(now)
 		f.client.core.Meta.ReportUnleasedRead(f.inode)
+		f.handle.RecordAccess()
 	}
 }
 

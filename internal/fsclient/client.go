@@ -22,9 +22,11 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/accesstime"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // Options configures a Client. The zero value of a tunable selects its default.
@@ -73,6 +75,8 @@ type Client struct {
 	Files   *filedata.Store
 	Clock   *hlc.Clock
 	Logger  *slog.Logger
+	// AccessTimes has the reads that the shards may not know yet.
+	AccessTimes *accesstime.Tracker
 	// Timeout is Options.Timeout, or its default.
 	Timeout time.Duration
 
@@ -107,13 +111,18 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		Control: control, Session: session, Clock: options.Endpoint.Clock, Logger: options.Logger,
 		Timeout: options.Timeout,
 	}
+	getShard := func(slot ids.Slot) ids.GroupID { return control.Map().GetShard(slot) }
 	client.Meta = metaclient.New(metaclient.Options{
 		Router:         control.Router(),
-		GetShard:       func(slot ids.Slot) ids.GroupID { return control.Map().GetShard(slot) },
+		GetShard:       getShard,
 		Session:        session,
 		Clock:          client.Clock,
 		WaitsForOutage: options.isOutageAwaited,
 		Registerer:     options.Registerer,
+	})
+	client.AccessTimes = accesstime.NewTracker(accesstime.Options{
+		ReadClock: client.Clock.Now, Report: client.reportAccesses, CloseTimeout: options.Timeout,
+		Logger: options.Logger, GetShard: getShard,
 	})
 	if err := client.openDataPath(options); err != nil {
 		client.Meta.Close()
@@ -126,8 +135,15 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	return client, nil
 }
 
+func (c *Client) reportAccesses(ctx context.Context, request *namespacepb.ReportAccessesRequest) error {
+	shard := ids.GroupID(request.Group)
+	_, err := leaderclient.Call(ctx, c.Control.Router(), shard, namespacepb.ReportAccesses, request)
+	return err
+}
+
 // Close ends the session, which frees its locks and holds. Unsaved writes are lost.
 func (c *Client) Close() error {
+	c.AccessTimes.Close()
 	c.stopBackgroundCalls()
 	err := c.closeDataPath()
 	c.Meta.Close()

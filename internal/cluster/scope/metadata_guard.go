@@ -78,6 +78,8 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 	case *namespacepb.ReadExtentsRequest, *namespacepb.GetXattrRequest, *namespacepb.ListXattrsRequest,
 		*namespacepb.TestLockRequest, *namespacepb.ListVersionsRequest, *namespacepb.GetPastInodeRequest:
 		return g.checkInode(ctx, caller, request.(interface{ GetInode() uint64 }).GetInode())
+	case *namespacepb.ReportAccessesRequest:
+		return g.filterAccesses(ctx, caller, request)
 	case *namespacepb.ReserveRequest:
 		if err := checkWritable(caller); err != nil {
 			return err
@@ -103,6 +105,25 @@ func clearContentsRequest(scope *pki.Scope, request rpc.Message) {
 	if hasLease && leasing.GetLease() != nil && !scope.AllowsAllProjects() {
 		leasing.GetLease().MaxContentsEntries, leasing.GetLease().IncludesPopularNames = 0, false
 	}
+}
+
+// filterAccesses removes the inodes that caller may not change. A scoped client also reads some outside its projects.
+func (g *MetadataGuard) filterAccesses(
+	ctx context.Context, caller pki.Principal, request *namespacepb.ReportAccessesRequest,
+) error {
+	reported := request.Accesses
+	if request.Accesses = nil; !caller.Scope.AllowsWrites() {
+		return nil
+	}
+	for _, access := range reported {
+		switch err := g.checkInode(ctx, caller, access.GetInode()); {
+		case err == nil:
+			request.Accesses = append(request.Accesses, access)
+		case !errors.Is(err, syscall.EACCES) && !errors.Is(err, syscall.ESTALE):
+			return err
+		}
+	}
+	return nil
 }
 
 // isReaderMutation reports whether request changes only the state that a reader keeps on a shard.

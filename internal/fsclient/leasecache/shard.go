@@ -114,8 +114,12 @@ func (s *shardLeases) applyRecalls(update *namespacepb.LeaseUpdate) (keys []leas
 	for index, recall := range update.Recalls {
 		if sequence := update.Cursor.Sequence - uint64(len(update.Recalls)-1-index); sequence > s.cursor.Sequence {
 			key := leasepb.DecodeKey(recall)
-			s.dropKey(key)
-			s.recalled.recordEvent(key, sequence)
+			if key.Kind == leasepb.KindAccessTime {
+				s.applyAccess(recall.Access, sequence)
+			} else {
+				s.dropKey(key)
+				s.recalled.recordEvent(key, sequence)
+			}
 			keys = append(keys, key)
 		}
 	}

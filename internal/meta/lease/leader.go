@@ -100,7 +100,11 @@ func GetRequester(ctx context.Context) *namespacepb.LeaseRequest {
 func (l *Leader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
 	keys := l.listChangedKeys(command)
 	if len(keys) == 0 {
-		return l.options.Propose(ctx, command)
+		result, err := l.options.Propose(ctx, command)
+		if err == nil {
+			l.announceAccesses(result.Accesses)
+		}
+		return result, err
 	}
 	// This wait blocks no key, because the holders of earlier terms get no extension.
 	if err := l.waitUntil(ctx, l.predecessorExpiry); err != nil {

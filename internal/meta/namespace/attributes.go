@@ -56,6 +56,9 @@ func (e *execution) applyChanges(inode *shardpb.InodeRecord, changes *namespacep
 		return err
 	}
 	inode.Attributes.ApplyChanges(e.caller, changes)
+	if (changes.AtimeNs != nil || changes.AtimeNow) && e.isAtLeast(version.Format5) {
+		inode.Attributes.AtimeSetNs = inode.Attributes.CtimeNs
+	}
 	if changes.RemovesSetId && e.isAtLeast(version.Format3) {
 		e.removeSetIDAfterWrite(inode.Attributes)
 	}

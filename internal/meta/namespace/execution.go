@@ -101,6 +101,8 @@ func (e *execution) execute(command *shardpb.Command) error {
 	case *shardpb.Command_AdvanceHistoryClock:
 		e.advanceHistoryClock(e.now)
 		return nil
+	case *shardpb.Command_RecordAccesses:
+		return e.recordAccesses(action.RecordAccesses.GetAccesses())
 	case *shardpb.Command_Reclaim:
 		return e.reclaim(action.Reclaim)
 	case *shardpb.Command_SetQuota:

@@ -119,6 +119,8 @@ type Result struct {
 	HasSetLongLeases bool
 	// Placements has the steps that gave a name a new target, or placed the intent to.
 	Placements []*shardpb.ReplaceEntry
+	// Accesses has the reads that advanced an atime.
+	Accesses []*namespacepb.InodeAccess
 }
 
 // Load implements statestore.StateMachine.

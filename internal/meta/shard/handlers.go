@@ -129,6 +129,8 @@ func (s *Service) registerClientMethods() {
 	registerHandler(s, "get_past_inode", namespacepb.GetPastInode,
 		routeByInode((*namespacepb.GetPastInodeRequest).GetInode),
 		serveHistoryRead((*namespacepb.GetPastInodeRequest).GetTimeNs, namespace.Reader.GetPastInode))
+	registerHandler(s, "report_accesses", namespacepb.ReportAccesses,
+		routeByGroup((*namespacepb.ReportAccessesRequest).GetGroup), (*leader).reportAccesses)
 	registerHandler(s, "get_usage", namespacepb.GetUsage,
 		routeByGroup((*namespacepb.GetUsageRequest).GetGroup), (*leader).getUsage)
 	registerHandler(s, "reserve", namespacepb.Reserve,

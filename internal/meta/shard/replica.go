@@ -51,6 +51,7 @@ type leader struct {
 	activity     directoryActivity
 
 	partitionReads partitionReads
+	accesses       accessBatcher
 
 	reservations reservation.Table
 	// remoteUsageFailure is when another shard last failed to report its usage, or nil.

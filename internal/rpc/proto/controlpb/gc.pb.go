@@ -38,7 +38,7 @@ type GCCycle struct {
 	IsRequested bool `protobuf:"varint,6,opt,name=is_requested,json=isRequested,proto3" json:"is_requested,omitempty"`
 	// The version of the cluster map when the cycle began.
 	MapVersion uint64 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// From format 5: a shard marked before it had reclaimed all that was due.
+	// A shard marked before it had reclaimed all that was due.
 	HasBacklog    bool `protobuf:"varint,8,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

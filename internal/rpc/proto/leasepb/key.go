@@ -27,6 +27,8 @@ const (
 	// KindReader has no value. It is recalled after a commit that extends a file, and before one whose
 	// mtime is tentative.
 	KindReader
+	// KindAccessTime is no lease. Among the recalls, it announces a new atime. Release 0.5.0 drops the inode's values.
+	KindAccessTime
 )
 
 // Key names what one lease covers.

@@ -28,6 +28,7 @@ const (
 type ReportAccessesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Accesses      []*InodeAccess         `protobuf:"bytes,1,rep,name=accesses,proto3" json:"accesses,omitempty"`
+	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,6 +68,13 @@ func (x *ReportAccessesRequest) GetAccesses() []*InodeAccess {
 		return x.Accesses
 	}
 	return nil
+}
+
+func (x *ReportAccessesRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
 }
 
 type ReportAccessesResponse struct {
@@ -171,9 +179,10 @@ var File_namespacepb_access_time_proto protoreflect.FileDescriptor
 
 const file_namespacepb_access_time_proto_rawDesc = "" +
 	"\n" +
-	"\x1dnamespacepb/access_time.proto\x12\x10vulcan.namespace\"R\n" +
+	"\x1dnamespacepb/access_time.proto\x12\x10vulcan.namespace\"h\n" +
 	"\x15ReportAccessesRequest\x129\n" +
-	"\baccesses\x18\x01 \x03(\v2\x1d.vulcan.namespace.InodeAccessR\baccesses\"\x18\n" +
+	"\baccesses\x18\x01 \x03(\v2\x1d.vulcan.namespace.InodeAccessR\baccesses\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\"\x18\n" +
 	"\x16ReportAccessesResponse\"i\n" +
 	"\vInodeAccess\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x17\n" +

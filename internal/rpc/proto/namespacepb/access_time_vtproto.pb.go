@@ -25,6 +25,7 @@ func (m *ReportAccessesRequest) CloneVT() *ReportAccessesRequest {
 		return (*ReportAccessesRequest)(nil)
 	}
 	r := new(ReportAccessesRequest)
+	r.Group = m.Group
 	if rhs := m.Accesses; rhs != nil {
 		tmpContainer := make([]*InodeAccess, len(rhs))
 		for k, v := range rhs {
@@ -100,6 +101,9 @@ func (this *ReportAccessesRequest) EqualVT(that *ReportAccessesRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.Group != that.Group {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -181,6 +185,11 @@ func (m *ReportAccessesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Group != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Group))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Accesses) > 0 {
 		for iNdEx := len(m.Accesses) - 1; iNdEx >= 0; iNdEx-- {
@@ -292,6 +301,9 @@ func (m *ReportAccessesRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Group != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Group))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -388,6 +400,25 @@ func (m *ReportAccessesRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
+			}
+			m.Group = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Group |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
