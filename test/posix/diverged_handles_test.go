@@ -7,11 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
-// TestDivergedHandles checks read-write opens that share a kernel inode, but not a working copy.
+// TestDivergedHandles checks read-write opens of one process that have separate working copies.
 func TestDivergedHandles(t *testing.T) {
 	runCases(t, startCluster(t),
 		testLockLeavesAnUnlockedWriterItsVersion,
@@ -20,15 +18,9 @@ func TestDivergedHandles(t *testing.T) {
 		testFirstPageReadFollowsAnotherMount,
 		testIdleCloseAfterSendfilePublishesNoRewrite,
 		testLockKeepsAWriterWithItsMapping,
-		testSendfileRefusesPagesOfAnotherOpen,
+		testSendfileReadsNoPagesOfAnotherOpen,
 		testSeekToEndOfADisjointWriterBesideALongerMapping,
 	)
-}
-
-func requireSendfileRefusal(t *testing.T, source *os.File, offset int64) {
-	t.Helper()
-	_, err := rangeReaders["sendfile"](int(source.Fd()), make([]byte, kibibyte), offset)
-	require.ErrorIs(t, err, unix.EINVAL)
 }
 
 func testLockLeavesAnUnlockedWriterItsVersion(t *testing.T, f fixture) {
@@ -45,13 +37,13 @@ func testLockLeavesAnUnlockedWriterItsVersion(t *testing.T, f fixture) {
 			saveFile(t, b, "11111")
 			require.NoError(t, lockFile(locked))
 			require.Equal(t, "000S", readWholeFile(t, source))
-			requireSendfileRefusal(t, source, 0)
+			require.Equal(t, "000S", sendWholeFile(t, source))
 			mapFile(t, locked, 5, unix.PROT_READ|unix.PROT_WRITE)[1] = 'M'
 			writeStringAt(t, locked, "L", 0)
 			require.NoError(t, locked.Sync())
 			require.Equal(t, "LM111", loadFile(t, b))
-			require.NoError(t, source.Close())
-			require.Equal(t, "000S", loadFile(t, b))
+			require.ErrorIs(t, source.Close(), unix.EIO)
+			require.Equal(t, "LM111", loadFile(t, b))
 		})
 	}
 }
@@ -92,9 +84,7 @@ func testFirstPageReadFollowsAnotherMount(t *testing.T, f fixture) {
 	saveFile(t, b, "0000")
 	file := openFile(t, a, os.O_RDWR)
 	saveFile(t, b, "1111")
-	actual := sendWholeFile(t, file)
-	require.Contains(t, []string{"0000", "1111"}, actual)
-	knownbug.ExpectIntermittentFailure(t, "first-page-read-misses-save", actual == "0000", "sendfile missed a save")
+	require.Equal(t, "1111", sendWholeFile(t, file))
 }
 
 func testIdleCloseAfterSendfilePublishesNoRewrite(t *testing.T, f fixture) {
@@ -126,7 +116,7 @@ func testLockKeepsAWriterWithItsMapping(t *testing.T, f fixture) {
 	require.Equal(t, "M00W", loadFile(t, b))
 }
 
-func testSendfileRefusesPagesOfAnotherOpen(t *testing.T, f fixture) {
+func testSendfileReadsNoPagesOfAnotherOpen(t *testing.T, f fixture) {
 	const writeOffset, cleanOffset = 32 * mebibyte, 64 * mebibyte // Beyond the read-ahead of a fault at offset 0.
 	a, _ := f.getPaths("file")
 	saveFile(t, a, "0000")
@@ -135,7 +125,10 @@ func testSendfileRefusesPagesOfAnotherOpen(t *testing.T, f fixture) {
 	require.NoError(t, writer.Sync())
 	writeStringAt(t, writer, "AAAA", writeOffset)
 	require.Equal(t, "0000", string(mapFile(t, openFile(t, a, os.O_RDWR), 4, unix.PROT_READ)))
-	requireSendfileRefusal(t, writer, writeOffset)
+	actual := make([]byte, 4)
+	_, err := rangeReaders["sendfile"](int(writer.Fd()), actual, writeOffset)
+	require.NoError(t, err)
+	require.Equal(t, "AAAA", string(actual))
 	require.Equal(t, "last", copyCalls["sendfile"](t, writer, cleanOffset))
 }
 
@@ -147,8 +140,8 @@ func testSeekToEndOfADisjointWriterBesideALongerMapping(t *testing.T, f fixture)
 	require.Equal(t, "00", string(mapFile(t, mapped, 2, unix.PROT_READ)))
 	writeStringAt(t, mapped, "M", 2)
 	require.NoError(t, mapped.Sync())
-	require.EqualValues(t, 3, seekFile(t, writer, io.SeekEnd))
+	require.EqualValues(t, 2, seekFile(t, writer, io.SeekEnd))
 	writeString(t, writer, "E")
-	require.NoError(t, writer.Close())
-	require.Equal(t, "W0ME", loadFile(t, b))
+	require.ErrorIs(t, writer.Close(), unix.EIO)
+	require.Equal(t, "00M", loadFile(t, b))
 }

@@ -17,8 +17,9 @@ import (
 func TestMappedMerges(t *testing.T) {
 	runCases(t, startCluster(t),
 		testStoresUnderRecordLocksMerge,
-		testStoreMergesWithAWriteToItsPage,
-		testPreadThatWouldMissOwnStoreFails,
+		testStoreConflictsWithAWriteToItsPage,
+		testStoreToEveryPageIsARewrite,
+		testPreadSeesOwnStore,
 		testStoreOfUnchangedValuesMixesNoVersions,
 		testMappedCountersInOnePageLoseNoIncrement,
 		testFlockMovesAMapping,
@@ -40,19 +41,34 @@ func testStoresUnderRecordLocksMerge(t *testing.T, f fixture) {
 	require.Equal(t, "A.ABB.", loadFile(t, a))
 }
 
-func testStoreMergesWithAWriteToItsPage(t *testing.T, f fixture) {
-	for firstIndex := range 2 {
+// storeAndWriteInOnePage returns an open that has stored "A" at offset 0, and one that has written "B" at offset 2.
+func storeAndWriteInOnePage(t *testing.T, path string, size int) []*os.File {
+	saveFile(t, path, strings.Repeat(".", size))
+	files := []*os.File{openFile(t, path, os.O_RDWR), openFile(t, path, os.O_WRONLY)}
+	mapFile(t, files[0], 3, unix.PROT_READ|unix.PROT_WRITE)[0] = 'A'
+	writeStringAt(t, files[1], "B", 2)
+	return files
+}
+
+func testStoreConflictsWithAWriteToItsPage(t *testing.T, f fixture) {
+	for firstIndex, expected := range []string{"A..", "..B"} {
 		a, b := f.getPaths(strconv.Itoa(firstIndex))
-		saveFile(t, a, "...")
-		files := []*os.File{openFile(t, a, os.O_RDWR), openFile(t, a, os.O_WRONLY)}
-		mapFile(t, files[0], 3, unix.PROT_READ|unix.PROT_WRITE)[0] = 'A'
-		writeStringAt(t, files[1], "B", 2)
+		files := storeAndWriteInOnePage(t, a, 2*os.Getpagesize())
 		require.NoError(t, files[firstIndex].Sync())
-		require.NoError(t, files[1-firstIndex].Sync())
-		actual, lastSave := loadFile(t, b), []string{"..B", "A.."}[firstIndex]
-		require.Contains(t, []string{"A.B", lastSave}, actual)
-		knownbug.ExpectFailure(t, "mount-29", actual == lastSave, "a store and a write in one page do not merge")
+		require.ErrorIs(t, files[1-firstIndex].Sync(), unix.EIO)
+		require.Equal(t, expected, loadFile(t, b)[:3])
 	}
+}
+
+// The mount receives the same requests as in testStoreOfUnchangedValuesMixesNoVersions.
+func testStoreToEveryPageIsARewrite(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	files := storeAndWriteInOnePage(t, a, 3)
+	require.NoError(t, files[1].Sync())
+	require.NoError(t, files[0].Sync())
+	actual := loadFile(t, b)
+	require.Contains(t, []string{"A.B", "A.."}, actual)
+	knownbug.ExpectFailure(t, "mount-29", actual == "A..", "a store undid a write to the file's only page")
 }
 
 func testStoreOfUnchangedValuesMixesNoVersions(t *testing.T, f fixture) {
@@ -135,7 +151,7 @@ func testFlockMixesNoVersionIntoDirtyPages(t *testing.T, f fixture) {
 	require.Equal(t, "A00A", loadFile(t, b))
 }
 
-func testPreadThatWouldMissOwnStoreFails(t *testing.T, f fixture) {
+func testPreadSeesOwnStore(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, "...")
 	older, newer := openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)
@@ -147,10 +163,5 @@ func testPreadThatWouldMissOwnStoreFails(t *testing.T, f fixture) {
 	mapFile(t, older, 3, unix.PROT_READ|unix.PROT_WRITE)[1] = 'B'
 	require.NoError(t, older.Sync())
 	require.Equal(t, "ABC", loadFile(t, b))
-	actual := make([]byte, 1)
-	_, err := older.ReadAt(actual, 1)
-	require.ErrorIs(t, err, unix.ESTALE)
-	_, err = older.ReadAt(actual, 0)
-	require.NoError(t, err)
-	require.Equal(t, "A", string(actual))
+	require.Equal(t, "ABC", readWholeFile(t, older))
 }

@@ -113,9 +113,10 @@ func testFaultAfterLargeWriteFailsNoSave(t *testing.T, f fixture) {
 	a, b := f.createProject(t)
 	saveFile(t, a+"/file", "old")
 	startSteppedProgram(t, a, refusedWritePrelude+`
-writer, other = os.open("file", os.O_RDWR), os.open("file", os.O_RDWR)
-os.pwrite(writer, os.urandom(int(sys.argv[1])), mmap.PAGESIZE)
+other = os.open("file", os.O_RDWR)
 mapping = mmap.mmap(other, 3)
+writer = os.open("file", os.O_RDWR)
+os.pwrite(writer, os.urandom(int(sys.argv[1])), mmap.PAGESIZE)
 mapping[0] = 65
 write_back_pages(other)
 own_mapping = mmap.mmap(writer, 3)

@@ -14,16 +14,17 @@ import (
 // TestMappedWorkers checks which opens of a mapped file count as one writer.
 func TestMappedWorkers(t *testing.T) {
 	runCases(t, startCluster(t),
-		testIndependentWriterWithTheSameHeaderStaysWhole, testRedundantSaveIsNotRepeated,
+		testWriterWithTheSameHeaderUndoesNoStores,
 		testSavedHeaderKeepsLaterOpensCoherent, testReopenContinuesItsWriter, testChildCloseSavesItsStores,
-		testUnmappedOpenOfAMappingProcessWins, testStoresWithoutEvidence, testWriteAfterAPreviewedSize,
+		testUnmappedOpenUndoesNoStores, testStoresWithoutEvidence, testWriteAfterAPreviewedSize,
 		testFaultsBesideOpensAndTruncations, testReopenKeepsEarlierWrites, testIdleCloseBesidePendingTimes,
-		testCachedWriteSurvivesAPageRead, testWritersStayIndependentAfterIdenticalSaves, testRedundantSaveSetsMtime,
+		testCachedWriteSurvivesAPageRead,
 		testReaderHidesNoWritableMapping, testWorkersMapTheirOwnExtensions, testUnrelatedChildSavesNoStores)
 }
 
 // mappedWorkerPrelude defines operations on a file of three pages. read_saved gives each page's first byte on mount b.
 const mappedWorkerPrelude = `
+import errno
 path, remote_path, page_bytes = sys.argv[1], sys.argv[2], mmap.PAGESIZE
 def open_file(): return os.open(path, os.O_RDWR)
 def reopen_file(descriptor): return os.open("/proc/self/fd/%d" % descriptor, os.O_RDWR)
@@ -33,6 +34,10 @@ def store_pages(mapping, values):
         if value != " ": mapping[index * page_bytes] = ord(value)
     mapping.flush()
     return mapping
+def report_call(call, *arguments):
+    try: call(*arguments)
+    except OSError as error: send_line("%s %s" % (errno.errorcode[error.errno], read_saved()))
+    else: send_line(read_saved())
 def read_saved():
     with open(remote_path) as file: return file.read()[::page_bytes]
 `
@@ -54,56 +59,24 @@ write_page(writer, 0, "H")
 mapping = store_pages(mmap.mmap(open_file(), 0), "H M")
 `
 
-func testIndependentWriterWithTheSameHeaderStaysWhole(t *testing.T, f fixture) {
+func testWriterWithTheSameHeaderUndoesNoStores(t *testing.T, f fixture) {
 	for name, test := range map[string]struct{ statement, expected string }{
-		"write":    {`write_page(writer, 1, "X")`, "HX."},
-		"truncate": {`os.ftruncate(writer, page_bytes)`, "H"},
-		"nothing":  {"", "H.M"},
+		"write":      {`write_page(writer, 1, "X")`, "EIO H.M"},
+		"same bytes": {`write_page(writer, 0, "H")`, "EIO H.M"},
+		"truncate":   {`os.ftruncate(writer, page_bytes)`, "EIO H.M"},
+		"nothing":    {"", "EIO H.M"},
+		"rewrite":    {`write_page(writer, 0, "X" * 3 * page_bytes)`, "XXX"},
+		"restart":    {`os.ftruncate(writer, 0); write_page(writer, 0, "X")`, "X"},
 	} {
-		require.Equal(t, test.expected, runMappedWorkers(t, f, name, headerBeforeStores+test.statement+`
-os.close(writer)
-send_line(read_saved())`), name)
+		for _, call := range []string{"os.fsync", "os.close"} {
+			require.Equal(t, test.expected, runMappedWorkers(t, f, name+call, headerBeforeStores+test.statement+`
+report_call(`+call+`, writer)`), name)
+		}
 	}
-}
-
-func testRedundantSaveIsNotRepeated(t *testing.T, f fixture) {
-	for name, test := range map[string]struct{ statement, expected string }{
-		"close":     {"", "NNN"},
-		"lock":      {`fcntl.flock(writer, fcntl.LOCK_EX); write_page(writer, 1, "X")`, "NXN"},
-		"utime":     {"os.utime(path)", "NNN"},
-		"fallocate": {"os.posix_fallocate(writer, 0, page_bytes)", "NNN"},
-		"append":    {`fcntl.fcntl(writer, fcntl.F_SETFL, os.O_APPEND); os.write(writer, b"X")`, "NNNX"},
-	} {
-		require.Equal(t, test.expected, runMappedWorkers(t, f, name, headerBeforeStores+`
-os.fsync(writer)
-with open(remote_path, "w") as file: file.write("N" * 3 * page_bytes)
-`+test.statement+`
-os.close(writer)
-send_line(read_saved())`), name)
-	}
-}
-
-func testWritersStayIndependentAfterIdenticalSaves(t *testing.T, f fixture) {
-	actual := runMappedWorkers(t, f, "file", headerBeforeStores+`
-os.fsync(writer)
-write_page(writer, 1, "X")
-os.close(writer)
-send_line(read_saved())`)
-	require.Contains(t, []string{"HX.", "HXM"}, actual)
-	knownbug.ExpectFailure(t, "regions-2", actual == "HXM", "a writer joined the mapped copy after its fsync")
-}
-
-func testRedundantSaveSetsMtime(t *testing.T, f fixture) {
-	actual := runMappedWorkers(t, f, "file", headerBeforeStores+`
-previous_mtime = os.stat(remote_path).st_mtime_ns
-write_page(writer, 0, "H")
-os.close(writer)
-send_line(str(os.stat(remote_path).st_mtime_ns - previous_mtime))`)
-	knownbug.ExpectFailure(t, "regions-1", actual == "0", "a write of identical bytes left the mtime unchanged")
 }
 
 func testReaderHidesNoWritableMapping(t *testing.T, f fixture) {
-	require.Equal(t, "5 SSS", runMappedWorkers(t, f, "file", `
+	require.Equal(t, "SSS", runMappedWorkers(t, f, "file", `
 writer, other, reader = open_file(), open_file(), open(path)
 write_page(writer, 0, "W")
 if os.fork() == 0:
@@ -111,9 +84,8 @@ if os.fork() == 0:
     os._exit(0)
 os.wait()
 mapping = mmap.mmap(writer, 0)
-try: store_pages(mapping, "SSS"); os.fsync(writer)
-except OSError as error: send_line("%d %s" % (error.errno, read_saved()))
-else: send_line(read_saved())`))
+store_pages(mapping, "SSS")
+report_call(os.fsync, writer)`))
 }
 
 func testWorkersMapTheirOwnExtensions(t *testing.T, f fixture) {
@@ -129,15 +101,14 @@ if os.fork() == 0:
     os._exit(0)
 status = os.wait()[1]
 send_line(signal.Signals(os.WTERMSIG(status)).name if status else "success")`)
-	require.Contains(t, []string{"success", "SIGBUS"}, actual)
-	knownbug.ExpectFailure(t, "regions-5", actual == "SIGBUS", "a store to an allocated page raised SIGBUS")
+	require.Equal(t, "success", actual)
 }
 
 func testUnrelatedChildSavesNoStores(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, ".")
 	idle := startSteppedProgram(t, f.a, mappedWorkerPrelude+`
-os.sendfile(os.open("/dev/null", os.O_WRONLY), open_file(), 0, 1)
+mapping = mmap.mmap(open_file(), 0)
 send_line("opened")
 wait_for_resume()
 os.system("true")
@@ -170,7 +141,7 @@ send_line(read_saved())`))
 }
 
 func testReopenContinuesItsWriter(t *testing.T, f fixture) {
-	require.Equal(t, "MM.", runMappedWorkers(t, f, "stores", `
+	require.Equal(t, "EIO W.W", runMappedWorkers(t, f, "stores", `
 first = open_file()
 store_pages(mmap.mmap(first, 0), "M").close()
 second = reopen_file(first)
@@ -178,8 +149,7 @@ os.close(first)
 writer = os.open(path, os.O_WRONLY)
 for index in 0, 2: write_page(writer, index, "W")
 os.close(writer)
-store_pages(mmap.mmap(second, 0), " M")
-send_line(read_saved())`))
+report_call(store_pages, mmap.mmap(second, 0), " M")`))
 	require.Equal(t, "W..", runMappedWorkers(t, f, "close", `
 first = open_file()
 os.sendfile(os.open("/dev/null", os.O_WRONLY), first, 0, 1)
@@ -201,8 +171,7 @@ os.close(writer)
 write_page(second, 1, "M")
 os.close(second)
 send_line(read_saved())`)
-	require.Contains(t, []string{"MM.", "WMW"}, actual)
-	knownbug.ExpectIntermittentFailure(t, "leases-4", actual == "WMW", "a reopened writer mixed with another")
+	require.Equal(t, "MM.", actual)
 }
 
 func testIdleCloseBesidePendingTimes(t *testing.T, f fixture) {
@@ -213,8 +182,7 @@ write_page(writer, 0, "W")
 os.utime(writer, (5, 5))
 os.close(idle)
 send_line(read_saved())`)
-	require.Contains(t, []string{"...", "W.."}, actual)
-	knownbug.ExpectFailure(t, "leases-7", actual == "W..", "an idle close saved another open's write")
+	require.Equal(t, "...", actual)
 }
 
 func testChildCloseSavesItsStores(t *testing.T, f fixture) {
@@ -233,23 +201,20 @@ os.wait()`)
 	knownbug.ExpectFailure(t, "leases-5", actual == "...", "a child's close saved none of its stores")
 }
 
-func testUnmappedOpenOfAMappingProcessWins(t *testing.T, f fixture) {
-	closeWriter := func(name, statement string) string {
-		return runMappedWorkers(t, f, name, `
+func testUnmappedOpenUndoesNoStores(t *testing.T, f fixture) {
+	for name, statement := range map[string]string{
+		"advice": "mapping.madvise(mmap.MADV_RANDOM, 0, page_bytes)",
+		"reader": "second = mmap.mmap(os.open(path, 0), 0, access=mmap.ACCESS_READ)",
+		"twice":  "second = mmap.mmap(other, 0)",
+	} {
+		require.Equal(t, "EIO M..", runMappedWorkers(t, f, name, `
 writer = open_file()
 write_page(writer, 0, "W")
 other = open_file()
 mapping = store_pages(mmap.mmap(other, 0), "M")
 `+statement+`
-try: os.close(writer)
-except OSError as error: assert error.errno == 5, error
-send_line(read_saved())`)
+report_call(os.close, writer)`), name)
 	}
-	require.Equal(t, "W..", closeWriter("advice", "mapping.madvise(mmap.MADV_RANDOM, 0, page_bytes)"))
-	require.Equal(t, "W..", closeWriter("reader", "second = mmap.mmap(os.open(path, 0), 0, access=mmap.ACCESS_READ)"))
-	actual := closeWriter("twice", "second = mmap.mmap(other, 0)")
-	require.Contains(t, []string{"W..", "M.."}, actual)
-	knownbug.ExpectFailure(t, "leases-2", actual == "M..", "the close of an open without a mapping failed")
 }
 
 func testStoresWithoutEvidence(t *testing.T, f fixture) {
@@ -272,24 +237,27 @@ func testStoresWithoutEvidence(t *testing.T, f fixture) {
 			mapping[1] = 'S'
 			t.Cleanup(func() { require.NoError(t, unix.Munmap(mapping)) })
 		}
-		isLost := writer.Sync() == nil && loadFile(t, b) == "W."
-		knownbug.ExpectFailure(t, "write-before-mapping", isLost, "a save undid its open's store: "+name)
+		require.NoError(t, writer.Sync())
+		require.Equal(t, "WS", loadFile(t, b), name)
 	}
 }
 
 func testWriteAfterAPreviewedSize(t *testing.T, f fixture) {
 	actual := runMappedWorkers(t, f, "file", `
 os.unlink(path)
-os.ftruncate(os.open(path, os.O_RDWR | os.O_CREAT), 100)
+creator = os.open(path, os.O_RDWR | os.O_CREAT)
+os.ftruncate(creator, 100)
 worker = open_file()
-assert os.fstat(worker).st_size == 100
+size = os.fstat(worker).st_size
 write_page(worker, 0, "H")
-send_line(str(os.fstat(worker).st_size))`)
-	require.Contains(t, []string{"1", "100"}, actual)
-	knownbug.ExpectFailure(t, "write-after-previewed-size", actual == "1", "a write lowered the size")
+assert os.fstat(worker).st_size == max(size, 1)
+os.close(worker)
+os.close(creator)
+send_line("%s %d" % (read_saved(), os.stat(remote_path).st_size))`)
+	require.Equal(t, "H 100", actual)
 }
 
-// A direct write waits for a page under the kernel's lock of the inode, for which an open after a truncation waits.
+// A write waits for a page under the kernel's lock of the inode, for which an open after a truncation waits.
 func testFaultsBesideOpensAndTruncations(t *testing.T, f fixture) {
 	require.Equal(t, "[0]", runMappedWorkers(t, f, "file", `
 import time
@@ -309,7 +277,7 @@ while time.monotonic() < deadline:
 send_line(str(sorted(statuses)))`))
 }
 
-// Each mmap of the first open, which has direct I/O, invalidates the pages. The saves delay the writes.
+// The saves delay the writes.
 func testCachedWriteSurvivesAPageRead(t *testing.T, f fixture) {
 	lostCount := runMappedWorkers(t, f, "file", `
 import time
@@ -330,6 +298,5 @@ while time.monotonic() < deadline:
     lost_count += mapping[0] != value
 assert os.wait()[1] == os.wait()[1] == 0
 send_line(str(lost_count))`)
-	require.Regexp(t, `^\d+$`, lostCount)
-	knownbug.ExpectIntermittentFailure(t, "threads-5", lostCount != "0", "a page missed "+lostCount+" writes")
+	require.Equal(t, "0", lostCount)
 }

@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func TestWritesToAMappedFile(t *testing.T) {
@@ -71,8 +69,8 @@ for _ in range(2):
         os._exit(0)
 descriptor = os.open(sys.argv[1], os.O_RDWR)`+clearedWritesLoop+`
 for _ in range(2): assert os.wait()[1] == 0
-send_line(str(state[COUNT] > 300))`, a)
-	knownbug.ExpectIntermittentFailure(t, "regions-6", program.readLine() == "True", "a write undid a later store")
+send_line(state[COUNT])`, a)
+	program.requireLine("300")
 	program.waitForExit()
 }
 
@@ -105,7 +103,7 @@ assert counters[1] == state[COUNT], f"{counters[1]} of {state[COUNT]} increments
 }
 
 func testSendfileDuringOwnExtension(t *testing.T, f fixture) {
-	const writeCount, maxPaddedReadCount = 5000, 5
+	const writeCount = 5000
 	a, _ := f.getPaths("log")
 	file, record := openFile(t, a, os.O_RDWR|os.O_CREATE), strings.Repeat("x", 300)
 	pipeReader, pipeWriter, err := os.Pipe()
@@ -130,7 +128,5 @@ func testSendfileDuringOwnExtension(t *testing.T, f fixture) {
 		size.Add(int64(len(record)))
 	}
 	stop()
-	// The open bug needs a reader that is preempted during a whole write, between two steps of the kernel.
-	require.LessOrEqual(t, paddedReadCount.Load(), int64(maxPaddedReadCount))
-	knownbug.ExpectIntermittentFailure(t, "threads-2", paddedReadCount.Load() > 0, "sendfile returned a page's padding")
+	require.Zero(t, paddedReadCount.Load())
 }

@@ -2,13 +2,12 @@ package posix
 
 import (
 	"os"
+	"runtime/debug"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // TestOwnMapping checks that the calls of an open agree with its own mapping.
@@ -16,8 +15,8 @@ func TestOwnMapping(t *testing.T) {
 	runCases(t, startCluster(t),
 		testSeekFindsStoresInAHole, testLoadPublishesNoWrite,
 		testWriteBeforeAMappingWithoutRequests, testRewriterWithAMappingKeepsItsVersion,
-		testFaultRepeatsNoTruncation, testWorkersWithOneHeaderKeepTheirStores, testSaveThatWouldUndoOwnStoreFails,
-		testWriterWithoutWritableMappingReplacesStores, testMappingShowsOwnEarlierWrite)
+		testFaultRepeatsNoTruncation, testMappingThatWouldMissStoresFaults, testSaveKeepsOwnStore,
+		testMappingBesideAnIndependentWriterIsRefused, testMappingShowsOwnEarlierWrite)
 }
 
 func testSeekFindsStoresInAHole(t *testing.T, f fixture) {
@@ -43,10 +42,10 @@ func testWriteBeforeAMappingWithoutRequests(t *testing.T, f fixture) {
 	writer := openFile(t, a, os.O_RDWR)
 	writeStringAt(t, writer, "W", 0)
 	mapping := mapFile(t, writer, 2, unix.PROT_READ|unix.PROT_WRITE)
-	require.Equal(t, "..", string(mapFile(t, openFile(t, a, os.O_RDWR), 2, unix.PROT_READ)))
+	require.Equal(t, "W.", string(mapFile(t, openFile(t, a, os.O_RDWR), 2, unix.PROT_READ)))
 	mapping[1] = 'S'
-	require.ErrorIs(t, writer.Close(), unix.EIO)
-	require.Equal(t, ".S", loadFile(t, b))
+	require.NoError(t, writer.Close())
+	require.Equal(t, "WS", loadFile(t, b))
 }
 
 func testMappingShowsOwnEarlierWrite(t *testing.T, f fixture) {
@@ -56,11 +55,10 @@ func testMappingShowsOwnEarlierWrite(t *testing.T, f fixture) {
 	writeStringAt(t, writer, "W", 0)
 	require.Equal(t, "..", string(mapFile(t, openFile(t, a, os.O_RDWR), 2, unix.PROT_READ)))
 	actual := string(mapFile(t, writer, 2, unix.PROT_READ|unix.PROT_WRITE))
-	require.Contains(t, []string{"W.", ".."}, actual)
-	knownbug.ExpectFailure(t, "write-before-mapping", actual == "..", "a mapping missed the write of its own open")
+	require.Equal(t, "W.", actual)
 }
 
-func testWorkersWithOneHeaderKeepTheirStores(t *testing.T, f fixture) {
+func testMappingThatWouldMissStoresFaults(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, "....")
 	workers := []*os.File{openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)}
@@ -68,15 +66,24 @@ func testWorkersWithOneHeaderKeepTheirStores(t *testing.T, f fixture) {
 		writeString(t, worker, "H")
 	}
 	for index, worker := range workers {
-		mapFile(t, worker, 4, unix.PROT_READ|unix.PROT_WRITE)[1+index] = '1' + byte(index)
+		mapping := mapFile(t, worker, 4, unix.PROT_READ|unix.PROT_WRITE)
+		require.Equal(t, index > 0, raisesFault(func() { mapping[1+index] = '1' + byte(index) }))
 	}
-	for _, worker := range workers {
-		require.NoError(t, worker.Close())
-		require.Equal(t, "H123", loadFile(t, b))
+	require.NoError(t, workers[0].Close())
+	for _, worker := range workers[1:] {
+		require.ErrorIs(t, worker.Close(), unix.EIO)
 	}
+	require.Equal(t, "H1..", loadFile(t, b))
 }
 
-func testSaveThatWouldUndoOwnStoreFails(t *testing.T, f fixture) {
+func raisesFault(accessMemory func()) (hasFaulted bool) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { _, hasFaulted = recover().(interface{ Addr() uintptr }) }()
+	accessMemory()
+	return false
+}
+
+func testSaveKeepsOwnStore(t *testing.T, f fixture) {
 	for name, flags := range map[string]int{"fault": 0, "populate": unix.MAP_POPULATE} {
 		a, b := f.getPaths(name)
 		saveFile(t, a, "0")
@@ -87,13 +94,13 @@ func testSaveThatWouldUndoOwnStoreFails(t *testing.T, f fixture) {
 		require.NoError(t, err)
 		mapping[0] = '0'
 		require.NoError(t, unix.Munmap(mapping))
-		require.ErrorIs(t, writer.Sync(), unix.EIO, name)
-		require.ErrorIs(t, writer.Close(), unix.EIO, name)
+		require.NoError(t, writer.Sync(), name)
+		require.NoError(t, writer.Close(), name)
 		require.Equal(t, "0", loadFile(t, b), name)
 	}
 }
 
-func testWriterWithoutWritableMappingReplacesStores(t *testing.T, f fixture) {
+func testMappingBesideAnIndependentWriterIsRefused(t *testing.T, f fixture) {
 	for name, statement := range map[string]string{
 		"unmapped":  "",
 		"sendfile":  `os.sendfile(os.open("/dev/null", os.O_WRONLY), writer, 0, 2)`,
@@ -110,7 +117,8 @@ wait_for_resume()
 `+statement+`
 os.close(writer)`, name)
 		writer.requireLine("written")
-		mapFile(t, openFile(t, a, os.O_RDWR), 2, unix.PROT_READ|unix.PROT_WRITE)[0] = 'S'
+		_, err := unix.Mmap(int(openFile(t, a, os.O_RDWR).Fd()), 0, 2, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		require.ErrorIs(t, err, unix.ENODEV)
 		writer.resumeProgram()
 		writer.waitForExit()
 		require.Equal(t, "W.", loadFile(t, b), name)
@@ -127,7 +135,7 @@ func testRewriterWithAMappingKeepsItsVersion(t *testing.T, f fixture) {
 		require.NoError(t, rewriter.Sync())
 		require.NoError(t, other.Sync())
 		require.Equal(t, "YYY", string(mapFile(t, other, 3, unix.PROT_READ)))
-		require.Equal(t, "YYY", string(mapFile(t, rewriter, 3, protection)))
+		require.Equal(t, "X..", string(mapFile(t, rewriter, 3, protection)))
 		writeString(t, rewriter, "XX")
 		require.NoError(t, rewriter.Sync())
 		require.Equal(t, "XXX", loadFile(t, b), name)
@@ -155,9 +163,8 @@ func testLoadPublishesNoWrite(t *testing.T, f fixture) {
 	loader, rewriter := openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)
 	writeString(t, loader, "X")
 	writeString(t, rewriter, "YYY")
-	for _, file := range []*os.File{rewriter, loader} {
-		require.Equal(t, "YYY", string(mapFile(t, file, 3, unix.PROT_READ)))
-	}
+	require.Equal(t, "YYY", string(mapFile(t, rewriter, 3, unix.PROT_READ)))
+	require.Equal(t, "X..", string(mapFile(t, loader, 3, unix.PROT_READ)))
 	require.NoError(t, rewriter.Close())
 	require.Equal(t, "YYY", loadFile(t, b))
 }

@@ -52,8 +52,7 @@ func testFollowersOfABindMountedFile(t *testing.T, f fixture) {
 	a, _ := f.getPaths("log")
 	saveFile(t, a, "")
 	bound := bindMountFile(t, a)
-	wrongCount := countWrongReads(t, bound, bound, 0, "read", "read", "sendfile", "sendfile")
-	knownbug.ExpectIntermittentFailure(t, "bind-mounted-file", wrongCount > 0, "a read returned the padding of a page")
+	require.Zero(t, countWrongReads(t, bound, bound, 0, "read", "read", "sendfile", "sendfile"))
 }
 
 func testBindMountedReaderDuringStores(t *testing.T, f fixture) {
@@ -61,10 +60,9 @@ func testBindMountedReaderDuringStores(t *testing.T, f fixture) {
 	saveFile(t, a, "0000")
 	bound := bindMountFile(t, a)
 	reader := openFile(t, bound, os.O_RDONLY)
-	copy(mapFile(t, openFile(t, bound, os.O_RDWR), 4, unix.PROT_READ|unix.PROT_WRITE), "AA")
-	actual := readWholeFile(t, reader)
-	require.Contains(t, []string{"0000", "AA00"}, actual)
-	knownbug.ExpectFailure(t, "bind-mounted-file", actual == "AA00", "a reader saw a writer's unsaved stores")
+	_, err := unix.Mmap(int(openFile(t, bound, os.O_RDWR).Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.ErrorIs(t, err, unix.ENODEV)
+	require.Equal(t, "0000", readWholeFile(t, reader))
 }
 
 func testStatOfBindMountedFileAfterStatByName(t *testing.T, f fixture) {
@@ -110,8 +108,7 @@ func testSendfileOfUnsavedBytesBesideAMapping(t *testing.T, f fixture) {
 	writeString(t, writer, "AAAA")
 	require.Equal(t, "0000", string(mapFile(t, openFile(t, a, os.O_RDWR), 4, unix.PROT_READ)))
 	actual := copyCalls["sendfile"](t, writer, 0)
-	require.Contains(t, []string{"0000", "AAAA"}, actual)
-	knownbug.ExpectIntermittentFailure(t, "sendfile-beside-mapping", actual == "0000", "sendfile missed own writes")
+	require.Equal(t, "AAAA", actual)
 }
 
 func testCopyDuringSeekOfAnotherOpen(t *testing.T, f fixture) {

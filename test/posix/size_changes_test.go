@@ -23,7 +23,7 @@ func TestSizeChangesBesideOtherOpens(t *testing.T) {
 		testAllocationFollowsUnsavedAppend,
 		testAllocationByAnAppenderKeepsAnotherAppend,
 		testExtensionByAppenderKeepsMappedStore,
-		testOpenAfterUnsavedAppendJoinsMapping,
+		testOpenAfterUnsavedAppendJoinsMapping, testOpenAfterUnsavedAppendUndoesNoLaterMapping,
 		testLockedTruncationsBesideMappingDoNotDeadlock,
 		testRefusedRewriteBesideIdleAppenderKeepsVersion,
 		testAppenderSeesUnsavedTruncation,
@@ -128,13 +128,26 @@ func testOpenAfterUnsavedAppendJoinsMapping(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, "head;")
 	mapper := openFile(t, a, os.O_RDWR)
-	require.Equal(t, "head;", sendWholeFile(t, mapper))
+	require.Equal(t, "head;", string(mapFile(t, mapper, len("head;"), unix.PROT_READ)))
 	appender, updater := openWithUnsavedAppend(t, a), openFile(t, a, os.O_RDWR)
 	writeString(t, updater, "?EAD")
 	storeFirstByte(t, mapper)
 	require.NoError(t, appender.Close())
 	require.NoError(t, updater.Close())
 	require.Equal(t, "HEAD;row;", loadFile(t, b))
+}
+
+func testOpenAfterUnsavedAppendUndoesNoLaterMapping(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "head;")
+	mapper := openFile(t, a, os.O_RDWR)
+	require.Equal(t, "head;", sendWholeFile(t, mapper))
+	appender, updater := openWithUnsavedAppend(t, a), openFile(t, a, os.O_RDWR)
+	writeString(t, updater, "?EAD")
+	storeFirstByte(t, mapper)
+	require.NoError(t, appender.Close())
+	require.ErrorIs(t, updater.Close(), unix.EIO)
+	require.Equal(t, "Head;row;", loadFile(t, b))
 }
 
 func testLockedTruncationsBesideMappingDoNotDeadlock(t *testing.T, f fixture) {
@@ -147,6 +160,7 @@ role = sys.argv[1]
 for name in map(str, range(12)):
     wait_for_resume()
     descriptor = os.open(name, os.O_RDWR)
+    send_line("opened")
     for _ in range(15):
         fcntl.lockf(descriptor, fcntl.LOCK_EX)
         content, start = os.pread(descriptor, 1 << 20, 0), time.monotonic()
@@ -173,6 +187,7 @@ for name in map(str, range(12)):
 		saveFile(t, a, ";")
 		for _, writer := range writers {
 			writer.resumeProgram()
+			writer.requireLine("opened")
 		}
 		for _, writer := range writers {
 			writer.requireLine("written")

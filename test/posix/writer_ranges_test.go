@@ -11,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // TestWritersOfOneMount checks which saves of a mount keep, and which replace, the saves that they have missed.
@@ -133,7 +131,7 @@ func testHandOffKeepsRangesForOtherWriters(t *testing.T, f fixture) {
 }
 
 func testClosedOpenLeavesNoRangesInMapping(t *testing.T, f fixture) {
-	for _, call := range []string{"pwrite", "mmap"} {
+	for call, expected := range map[string]string{"pwrite": "AB", "mmap": "aB"} {
 		a, b := f.getPaths(call)
 		saveFile(t, a, strings.Repeat(".", 2*os.Getpagesize()))
 		startSteppedProgram(t, f.a, `
@@ -153,12 +151,10 @@ os.close(sharer)
 writer = os.open(name, os.O_WRONLY)
 os.pwrite(writer, b"B", mmap.PAGESIZE)
 os.close(writer)
-store_byte(mapping, 0, "A")`, call).waitForExit()
-		if content := strings.ReplaceAll(loadFile(t, b), ".", ""); call == "pwrite" {
-			require.Equal(t, "AB", content)
-		} else {
-			knownbug.ExpectFailure(t, "saves-12", content == "Ab", "the stores of an ended mapping undid a later save")
-		}
+try: store_byte(mapping, 0, "A")
+except OSError as error: assert (error.errno, name) == (5, "mmap"), error
+else: assert name == "pwrite"`, call).waitForExit()
+		require.Equal(t, expected, strings.ReplaceAll(loadFile(t, b), ".", ""))
 	}
 }
 
@@ -207,7 +203,7 @@ writer = os.open("file", os.O_WRONLY)
 for page in 0, 2:
     os.pwrite(writer, b"W", page * mmap.PAGESIZE)
 os.close(writer)
-store_byte(1)
+mapping[mmap.PAGESIZE] = ord("M")
 store_byte(2)`).waitForExit()
 	require.Equal(t, "MMM", strings.ReplaceAll(loadFile(t, b), ".", ""))
 }

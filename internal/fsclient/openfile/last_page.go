@@ -43,7 +43,9 @@ func newPadding(end int64) padding {
 	return padding{offset: end}
 }
 
-func roundDownToPage(offset int64) int64 { return offset - offset%int64(os.Getpagesize()) }
+var pageBytes = int64(os.Getpagesize())
+
+func roundDownToPage(offset int64) int64 { return offset - offset%pageBytes }
 
 // limitSize returns the highest size up to size that the kernel may have.
 func (p padding) limitSize(size int64) int64 { return min(size, cmp.Or(p.offset, size)) }
@@ -122,7 +124,7 @@ func (v *View) replacePadding(ctx context.Context, size int64) error {
 		case isOverdue:
 			writeErr = errInodeLocked
 		default: // The write must follow this request, which therefore precedes the growth.
-			v.startSynchronization(context.Background())
+			v.startSynchronization()
 			return nil
 		}
 		if _, err := v.applyContentChange(ctx, nil); err != nil {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"math"
-	"os"
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
@@ -47,7 +46,6 @@ func (w *workingCopy) writeCurrentPages(ctx context.Context, data []byte, offset
 	if hasLocks {
 		written = nil
 		for _, lock := range stableLocks {
-			pageBytes := int64(os.Getpagesize())
 			if first, limit := (lock.Start+pageBytes-1)/pageBytes, lock.End/pageBytes; first < limit {
 				written.Add(first*pageBytes, limit*pageBytes)
 			}

@@ -43,6 +43,8 @@ const (
 	ReportClose
 	// ReportModification causes IN_MODIFY before that, and sends a FALLOCATE.
 	ReportModification
+	// FindMappedPage returns 1 instead of the size if another process has mapped a page, and otherwise 0.
+	FindMappedPage
 	operationCount
 )
 
@@ -113,6 +115,11 @@ func (r *Request) runOperation() (size int64, _ error) {
 		err = unix.FcntlFlock(uintptr(descriptor), unix.F_GETLK, new(unix.Flock_t))
 	case ReportModification:
 		err = unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, 1)
+	case FindMappedPage:
+		if isMapped, err := hasMappedPage(descriptor, size); !isMapped {
+			return 0, err
+		}
+		return 1, nil
 	case ReadLinkCount:
 		status, err := r.readStatus(descriptor, unix.AT_STATX_DONT_SYNC)
 		return int64(status.Nlink), err

@@ -50,6 +50,7 @@ func NewPool[State any]() *Pool[State] {
 	for operation := range p.slots {
 		p.slots[operation] = make(chan struct{}, maxCallCount)
 	}
+	p.slots[FindMappedPage] = make(chan struct{}, 1) // Two children would find each other's mappings.
 	return p
 }
 

@@ -1,33 +1,21 @@
 package posix
 
 import (
-	"fmt"
 	"io"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
-// TestOpenWriterBugs shows the open bugs of several writable descriptors of one file.
-func TestOpenWriterBugs(t *testing.T) {
+func TestReadWriteOpensOfTwoVersions(t *testing.T) {
 	requireRoot(t)
 	runCases(t, startCluster(t),
 		testSeekToEndBesideALongerMapping,
 		testFlockMovesADescriptorBesideASendfileSource,
 		testAppendOffsetAfterSettingTheAppendFlag,
 	)
-}
-
-// expectKernelDependentOutcome is expectOutcome for a symptom that depends on the kernel's cached size or pages.
-func expectKernelDependentOutcome(t *testing.T, bugID, correct, symptom, actual string) {
-	t.Helper()
-	require.Contains(t, []string{correct, symptom}, actual)
-	knownbug.ExpectIntermittentFailure(t, bugID, actual == symptom,
-		fmt.Sprintf("got %q, expected %q", symptom, correct))
 }
 
 func testSeekToEndBesideALongerMapping(t *testing.T, f fixture) {
@@ -39,8 +27,7 @@ func testSeekToEndBesideALongerMapping(t *testing.T, f fixture) {
 	saveFile(t, b, "rewritten")
 	require.NoError(t, tryFlock(longer, unix.LOCK_EX))
 	require.Equal(t, "rewritten", string(mapFile(t, longer, 9, unix.PROT_READ)))
-	_, err := shorter.Seek(0, io.SeekEnd)
-	require.ErrorIs(t, err, unix.ESTALE)
+	require.EqualValues(t, 3, seekFile(t, shorter, io.SeekEnd))
 	require.Equal(t, "old", readWholeFile(t, shorter))
 	require.EqualValues(t, 3, statFile(t, shorter).Size)
 	require.EqualValues(t, 9, seekFile(t, longer, io.SeekEnd))
@@ -81,5 +68,5 @@ func testAppendOffsetAfterSettingTheAppendFlag(t *testing.T, f fixture) {
 	offset := seekFile(t, appender, io.SeekCurrent)
 	require.NoError(t, tryFlock(appender, unix.LOCK_UN))
 	require.Equal(t, "new+", loadFile(t, b))
-	expectKernelDependentOutcome(t, "setfl-append-offset", "4", "12", fmt.Sprint(offset))
+	require.EqualValues(t, 4, offset)
 }

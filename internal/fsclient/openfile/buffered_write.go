@@ -1,0 +1,123 @@
+package openfile
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// This file orders buffered writes with evictions and writebacks. Package cachedpages describes the races.
+
+// repairTimeout ends the wait of a write for the eviction of a page that it has locked itself. Linux keeps that lock
+// only on the last page, and only if no call can read that page.
+const repairTimeout = time.Second
+
+// applyBufferedWrite omits the bytes that a later writeback has delivered. The caller holds w.mu.
+func (w *workingCopy) applyBufferedWrite(ctx context.Context, v *View, actor Actor, data []byte, offset int64) error {
+	written := filedata.Range{Start: offset, End: offset + int64(len(data))}
+	unapplied := evaluate(w.file, func() filedata.RangeSet { return v.pages.ListUnapplied(actor.RequestID, written) })
+	for _, next := range unapplied {
+		if err := w.writer.WriteAt(ctx, data[next.Start-offset:next.End-offset], next.Start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyWriteback is writePages for the FUSE request requestID. The caller holds w.mu.
+func (w *workingCopy) applyWriteback(ctx context.Context, v *View, requestID uint64, data []byte, offset int64) error {
+	if err := w.writePages(ctx, v, data, offset); err != nil {
+		return err
+	}
+	w.file.mu.Lock()
+	defer w.file.mu.Unlock()
+	v.pages.RecordWriteback(requestID, filedata.Range{Start: offset, End: offset + int64(len(data))})
+	return nil
+}
+
+// recordPageEditLocked updates v.pages after the edit c, which has changed edited.
+func (v *View) recordPageEditLocked(c change, edited filedata.RangeSet) {
+	switch {
+	case c.blocksPages:
+		v.cache.missedWrite = v.pages.RecordWrite(edited)
+	case !c.isWriteback:
+		v.pages.RecordWrite(nil)
+	}
+}
+
+// repairPages ends a buffered write, by evicting the pages that may lack it.
+func (v *View) repairPages(ctx context.Context) {
+	missed := evaluate(v.file, func() filedata.RangeSet { return v.cache.missedWrite })
+	if len(missed) == 0 {
+		return
+	}
+	ctx.Done() // It tells the mount that the request may block.
+	select {
+	case <-v.startEviction(ctx, toPages(missed[0].Start, missed.GetEnd()), true):
+	case <-time.After(repairTimeout):
+	}
+	v.file.mu.Lock()
+	defer v.file.mu.Unlock()
+	v.cache.missedWrite = nil
+}
+
+// toPages returns the pages that have the bytes from start to end.
+func toPages(start, end int64) filedata.Range {
+	return filedata.Range{Start: roundDownToPage(start), End: roundDownToPage(end + pageBytes - 1)}
+}
+
+// evictPages writes back and drops pages. With usesInodeLock it first waits for running writes.
+func (v *View) evictPages(ctx context.Context, pages filedata.Range, usesInodeLock bool) {
+	f, cache := v.file, v.file.table.cache
+	finish := evaluate(f, func() func(bool) { return v.pages.BeginEviction(pages) })
+	invalidate := func() { cache.InvalidatePages(v.ID, pages.Start, pages.End-pages.Start) }
+	hadInodeLock := false
+	if usesInodeLock {
+		hadInodeLock = cache.RunWithInodeLock(ctx, v.ID, invalidate)
+	} else {
+		invalidate()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	finish(hadInodeLock)
+}
+
+// startEviction runs evictPages in the background.
+func (v *View) startEviction(ctx context.Context, pages filedata.Range, usesInodeLock bool) (done <-chan struct{}) {
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		v.evictPages(ctx, pages, usesInodeLock)
+	}()
+	return finished
+}
+
+// invalidateCopyPages evicts the pages from offset on. The kernel's lock of the inode costs a call of a child process,
+// so it is taken only where repairPages would be too late: a store can follow a write that has not returned, and a
+// reader can keep a last page whose padding a write fills.
+func (v *View) invalidateCopyPages(ctx context.Context, offset int64) {
+	v.evictPages(ctx, toPages(offset, namespacepb.MaxFileSize), evaluate(v.file, func() bool {
+		w := v.mapping.copy
+		return v.mapping.isBuffered && (w.hasStores || w.status.Size%pageBytes != 0)
+	}))
+}
+
+// writeBackMappings makes the kernel send the dirty pages that show w, and reports whether w may be mapped.
+func (w *workingCopy) writeBackMappings(ctx context.Context) (mayBeMapped bool) {
+	views := evaluate(w.file, func() (views []*View) {
+		for _, v := range w.file.views {
+			if v.mapping.copy == w && v.mapping.isBuffered {
+				if mayBeMapped = true; len(v.pages.ListCached(toPages(0, namespacepb.MaxFileSize))) > 0 {
+					views = append(views, v)
+				}
+			}
+		}
+		return views
+	})
+	for _, v := range views {
+		v.invalidateCopyPages(ctx, 0)
+	}
+	return mayBeMapped
+}

@@ -1,0 +1,118 @@
+// Package cachedpages tracks the kernel's pages of one buffered inode.
+//
+// A buffered write copies its bytes into a page and unlocks that page before it sends its WRITE request
+// (fuse_fill_write_pages). Two things can happen before the mount applies that request:
+//
+//   - An eviction drops the page, and a READ replaces it with one that lacks the write.
+//   - A store changes the written bytes, and its writeback is applied first.
+package cachedpages
+
+import (
+	"os"
+
+	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+)
+
+const (
+	// maxRangeCount is the length above which a set of pages is replaced by one range that covers it.
+	maxRangeCount = 4096
+	// maxWritebackCount is the number of writebacks that can overtake one WRITE request and still be recognized.
+	maxWritebackCount = 1024
+)
+
+// Tracker is not safe for concurrent use. The zero value has no pages.
+type Tracker struct {
+	// cached includes every page that the kernel has.
+	cached filedata.RangeSet
+	// evictions has, for each running eviction, the pages that the kernel has not received again since its start.
+	evictions []*filedata.RangeSet
+	// mayHaveEvictedWrite is set if an eviction without the kernel's lock of the inode has followed the last write.
+	mayHaveEvictedWrite bool
+	// reread has the pages that the kernel has read since the start of that eviction, or of a running one.
+	reread filedata.RangeSet
+	// writebacks has those since the last write.
+	writebacks []writeback
+}
+
+type writeback struct {
+	filedata.Range
+	requestID uint64
+}
+
+// ListCached returns the parts of pages that the kernel may have.
+func (t *Tracker) ListCached(pages filedata.Range) filedata.RangeSet {
+	return t.cached.Clip(pages.Start, pages.End)
+}
+
+// RecordMissing notes the arrival of a READ of pages, which shows that the kernel has none of them.
+func (t *Tracker) RecordMissing(pages filedata.Range) { t.cached.Remove(pages.Start, pages.End) }
+
+// RecordRead must run before the mount fetches the bytes for a READ of pages.
+func (t *Tracker) RecordRead(pages filedata.Range) {
+	t.addCached(pages)
+	if t.mayHaveEvictedWrite || len(t.evictions) > 0 {
+		addBounded(&t.reread, pages)
+	}
+}
+
+func (t *Tracker) addCached(pages filedata.Range) {
+	addBounded(&t.cached, pages)
+	for _, evicted := range t.evictions {
+		evicted.Remove(pages.Start, pages.End)
+	}
+}
+
+func addBounded(set *filedata.RangeSet, pages filedata.Range) {
+	if set.Add(pages.Start, pages.End); len(*set) > maxRangeCount {
+		*set = filedata.RangeSet{{Start: (*set)[0].Start, End: set.GetEnd()}}
+	}
+}
+
+// BeginEviction must run before the kernel is told to drop pages, and finish after it has done so. hadInodeLock says
+// whether the kernel's lock of the inode has excluded writes in between.
+func (t *Tracker) BeginEviction(pages filedata.Range) (finish func(hadInodeLock bool)) {
+	evicted := &filedata.RangeSet{pages}
+	t.evictions = append(t.evictions, evicted)
+	return func(hadInodeLock bool) {
+		t.evictions = sliceedit.RemoveElement(t.evictions, evicted)
+		t.cached.RemoveAll(*evicted)
+		t.reread.RemoveAll(*evicted)
+		t.mayHaveEvictedWrite = t.mayHaveEvictedWrite || !hadInodeLock
+		if !t.mayHaveEvictedWrite && len(t.evictions) == 0 {
+			t.reread = nil
+		}
+	}
+}
+
+// RecordWriteback notes that the mount has applied the writeback of pages with the FUSE request id requestID.
+func (t *Tracker) RecordWriteback(requestID uint64, pages filedata.Range) {
+	t.writebacks = append(t.writebacks[max(0, len(t.writebacks)+1-maxWritebackCount):], writeback{pages, requestID})
+}
+
+// ListUnapplied returns the parts of the buffered write with requestID that no later writeback has delivered.
+func (t *Tracker) ListUnapplied(requestID uint64, written filedata.Range) filedata.RangeSet {
+	unapplied := filedata.RangeSet{written}
+	for _, applied := range t.writebacks {
+		if applied.requestID > requestID {
+			unapplied.Remove(applied.Start, applied.End)
+		}
+	}
+	unapplied.AddAll(t.reread.Clip(written.Start, written.End))
+	return unapplied
+}
+
+// RecordWrite must follow each change under the kernel's lock of the inode. written is empty unless it was a buffered
+// write. It returns the parts of written that the present pages may lack.
+func (t *Tracker) RecordWrite(written filedata.RangeSet) (missed filedata.RangeSet) {
+	pageBytes := int64(os.Getpagesize())
+	for _, next := range written {
+		missed.AddAll(t.reread.Clip(next.Start, next.End))
+		// The kernel does not use a page that it had not read, and that the write has filled only in part.
+		if first, limit := (next.Start+pageBytes-1)/pageBytes, next.End/pageBytes; first < limit {
+			t.addCached(filedata.Range{Start: first * pageBytes, End: limit * pageBytes})
+		}
+	}
+	t.mayHaveEvictedWrite, t.reread, t.writebacks = false, nil, nil
+	return missed
+}

@@ -1,0 +1,65 @@
+package cachedpages
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+)
+
+func makePages(first, limit int) filedata.Range {
+	return filedata.Range{Start: int64(first * os.Getpagesize()), End: int64(limit * os.Getpagesize())}
+}
+
+func TestEvictionKeepsPagesThatWereReadMeanwhile(t *testing.T) {
+	var tracker Tracker
+	tracker.RecordRead(makePages(0, 4))
+	finish := tracker.BeginEviction(makePages(0, 3))
+	require.Equal(t, filedata.RangeSet{makePages(0, 4)}, tracker.ListCached(makePages(0, 9)))
+	tracker.RecordRead(makePages(1, 2))
+	finish(true)
+	require.Equal(t, filedata.RangeSet{makePages(1, 2), makePages(3, 4)}, tracker.ListCached(makePages(0, 9)))
+}
+
+func TestWriteCachesOnlyWholePages(t *testing.T) {
+	var tracker Tracker
+	tracker.RecordWrite(filedata.RangeSet{{Start: 1, End: makePages(0, 3).End - 1}})
+	require.Equal(t, filedata.RangeSet{makePages(1, 2)}, tracker.ListCached(makePages(0, 9)))
+}
+
+func TestScatteredReadsStayCovered(t *testing.T) {
+	var tracker Tracker
+	for index := range 3 * maxRangeCount {
+		tracker.RecordRead(makePages(2*index, 2*index+1))
+	}
+	require.LessOrEqual(t, len(tracker.cached), maxRangeCount)
+	for index := range 3 * maxRangeCount {
+		require.NotEmpty(t, tracker.ListCached(makePages(2*index, 2*index+1)))
+	}
+}
+
+func TestOnlyTheFirstWriteAfterAnUnlockedEvictionCanBeMissed(t *testing.T) {
+	written := filedata.RangeSet{{Start: 5, End: 9}}
+	for hadInodeLock, expected := range map[bool]filedata.RangeSet{true: nil, false: written} {
+		var tracker Tracker
+		finish := tracker.BeginEviction(makePages(0, 1))
+		tracker.RecordRead(makePages(0, 1))
+		finish(hadInodeLock)
+		require.Equal(t, expected, tracker.RecordWrite(written))
+		tracker.RecordRead(makePages(0, 1))
+		require.Empty(t, tracker.RecordWrite(written))
+	}
+}
+
+func TestLaterWritebackSupersedesAWrite(t *testing.T) {
+	var tracker Tracker
+	tracker.RecordWriteback(10, makePages(0, 1))
+	tracker.RecordWriteback(14, makePages(1, 2))
+	require.Equal(t, filedata.RangeSet{makePages(0, 1), makePages(2, 3)}, tracker.ListUnapplied(12, makePages(0, 3)))
+
+	tracker.BeginEviction(makePages(0, 3))(false)
+	tracker.RecordRead(makePages(1, 2))
+	require.Equal(t, filedata.RangeSet{makePages(0, 3)}, tracker.ListUnapplied(12, makePages(0, 3)))
+}
