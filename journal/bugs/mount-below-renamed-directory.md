@@ -1,14 +1,12 @@
-# Another mount's rename of a directory detaches the mounts below it (open)
+# Another mount's rename of a directory detached the mounts below it
 
 **Found by:** an independent model that tested real programs on the mount.
 
-**Symptom:** After the rename, writes below the new name reach the covered directory instead of the bind mount.
+**Symptom:** After the rename, writes below the new name reached the covered directory instead of the bind mount.
 
-**Cause:** The LOOKUP of the old name gives `ENOENT`, so the kernel calls `d_invalidate`, which detaches every mount below that dentry.
-The new name has another node, without those mounts.
+**Cause:** The LOOKUP of the old name gave `ENOENT`, so the kernel called `d_invalidate`, which detaches every mount below that dentry.
 
-**No complete fix is possible:** `fuse_dentry_revalidate` reports the dentry invalid for every error but `ENOMEM` and `EINTR`, and
-linearizable renames demand `ENOENT`. FUSE has no notification that moves a dentry. Returning the old node at the new name would
-move it, but only if that name is looked up first, and it gives `ESTALE` when the kernel's locks are contended. It was not built.
+**Fix:** The mount moves the dentry first; see [dentry-retention.md](../dentry-retention.md). This was once called impossible, because the new
+name must be looked up before the old one. A child process can do that while the old name's LOOKUP waits.
 
-**Test:** `TestNodeSelection/BindMountBelowARemotelyRenamedDirectory` is expected to fail.
+**Test:** `TestDirectoryMovedByAnotherMount`.

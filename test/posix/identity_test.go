@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -52,7 +51,6 @@ func TestKernelIdentity(t *testing.T) {
 		testDescriptorPathOfAWriterAfterStat,
 		testWatchOnAFileSeesWrites,
 		testDotComponentsNeedSearchPermission,
-		testParentOfAMovedWorkingDirectory,
 	)
 }
 
@@ -354,19 +352,6 @@ func testDotComponentsNeedSearchPermission(t *testing.T, f fixture) {
 		require.ErrorIs(t, err, unix.EACCES)
 	}
 	knownbug.ExpectFailure(t, "realuse-9", err == nil, ".. in a link resolves without search permission")
-}
-
-func testParentOfAMovedWorkingDirectory(t *testing.T, f fixture) {
-	output := runShell(t, f.a, `
-		mkdir -p old/job new; echo old > old/settings; echo new > new/settings; echo common > common
-		cd old/job; cat ../settings; mv "$1/old/job" "$1/old/renamed"; cat ../settings
-		mv "$1/old/renamed" "$1/new/job"; cat ../../common; cat ../settings 2>&1 || true
-		unlink ../settings 2> /dev/null || cat "$1/old/settings"
-		[ .. -ef "$1/new" ] || echo former`, f.b)
-	output, hasFormerParent := strings.CutSuffix(output, "former\n")
-	require.Equal(t, "old\nold\ncommon\ncat: ../settings: Stale file handle\nold\n", output)
-	knownbug.ExpectFailure(t, "documented-4", hasFormerParent, "a final .. leads to the former parent")
-	require.Equal(t, "old\n", runShell(t, f.a, `mkdir old/job; cd old/job; rmdir "$1/old/job"; cat ../settings`, f.b))
 }
 
 func TestCachedPathObeysAnACL(t *testing.T) {

@@ -20,7 +20,6 @@ func TestNodeSelection(t *testing.T) {
 		testMoveOntoItselfFromANestedMountOrInAContainer,
 		testLibraryMoveOntoItselfThroughTwoMounts,
 		testMoveBetweenTwoMountsReplacesOtherEntries,
-		testBindMountBelowARemotelyRenamedDirectory,
 	)
 }
 
@@ -107,11 +106,4 @@ func testMoveBetweenTwoMountsReplacesOtherEntries(t *testing.T, f fixture) {
 		mkdir links target; echo new > file; ln file links/file; echo old > target/file
 		mv file "$1/links"; mv "$1/links/file" target
 		find . -type f; cat target/file`, f.b))
-}
-
-func testBindMountBelowARemotelyRenamedDirectory(t *testing.T, f fixture) {
-	output := runInMountNamespace(t, t.TempDir(), `
-		mkdir -p "$1/old/target"; mount --bind . "$1/old/target"; mv "$2/old" "$2/new"
-		test ! -e "$1/old"; touch "$1/new/target/file"; ls`, f.a, f.b)
-	expectOutcome(t, "mount-below-renamed-directory", "file\n", "", output)
 }

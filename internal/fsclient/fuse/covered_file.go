@@ -51,7 +51,7 @@ func (i *inode) findDentryIndex(at dentryKey) int {
 
 // recordDentry notes that the kernel receives n at a dentry key. mounter is nil unless the caller may
 // mount something there. The caller holds inode.mu.
-func (n *kernelNode) recordDentry(at dentryKey, mounter *procfs.MountNamespace) {
+func (fs *fileSystem) recordDentry(n *kernelNode, at dentryKey, mounter *procfs.MountNamespace) {
 	i := n.inode
 	index := i.findDentryIndex(at)
 	if index < 0 {
@@ -59,10 +59,14 @@ func (n *kernelNode) recordDentry(at dentryKey, mounter *procfs.MountNamespace) 
 	}
 	dentry := &i.dentries[index]
 	if dentry.node != n {
+		if dentry.namespaces != nil {
+			fs.coveredFiles.removeValue(at, dentry.node)
+		}
 		dentry.node, dentry.namespaces = n, nil
 	}
 	if mounter != nil {
 		n.mayBeBound = true
+		fs.coveredFiles.replace(at, n)
 		others := slices.DeleteFunc(slices.Clone(dentry.namespaces), func(other procfs.MountNamespace) bool {
 			return other.ID == mounter.ID
 		})

@@ -1,13 +1,36 @@
 package fuse
 
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+)
+
 // dentryKey identifies an entry in the kernel's directory tree by its parent and name.
 //
 // A directory has one node per dentry key. If LOOKUP returned a known node at a
 // new dentry key, the kernel would have to move that node's only dentry. It merely
-// tries the locks for that, and fails the call with ESTALE if one is held.
+// tries the locks for that, and fails the call with ESTALE if one is held. So only a directory
+// that mounts or working directories depend on keeps its node; see findMovedNode.
 type dentryKey struct {
 	parent *kernelNode
 	name   string
+}
+
+// replyWithDirectory gives the kernel a reference to the node of the directory state at a dentry key. That is moved,
+// if it is not nil and the kernel still knows it.
+func (fs *fileSystem) replyWithDirectory(
+	thread threadID, at dentryKey, state metaclient.State, moved *kernelNode, out *fuse.EntryOut,
+) {
+	i := fs.lockInode(state)
+	defer i.mu.Unlock()
+	if moved != nil && moved.lookupCount > 0 {
+		fs.moves.recordReply(moved, *moved.dentryKey.Load())
+		fs.directoryNodes.removeValue(*moved.dentryKey.Load(), moved)
+		fs.setDentryKey(moved, at)
+	}
+	fs.fillEntry(fs.selectDirectoryNode(i, at), thread, out)
 }
 
 // selectDirectoryNode returns the node of directory i at a dentry key. The caller
@@ -17,9 +40,25 @@ func (fs *fileSystem) selectDirectoryNode(i *inode, at dentryKey) *kernelNode {
 		return n
 	}
 	n := fs.addNode(i)
-	n.dentryKey.Store(new(at))
-	fs.directoryNodes.replace(at, n)
+	fs.setDentryKey(n, at)
 	return n
+}
+
+// setDentryKey records where the kernel has the directory n. The caller holds inode.mu.
+func (fs *fileSystem) setDentryKey(n *kernelNode, at dentryKey) {
+	n.dentryKey.Store(&at)
+	at.parent.hasSubdirectory.Store(true)
+	fs.directoryNodes.replace(at, n)
+}
+
+// listAncestry returns the directory n and its ancestors in the kernel's tree, the root last.
+func (n *kernelNode) listAncestry() []*kernelNode {
+	ancestry := []*kernelNode{n}
+	// The bound ends a walk that concurrent renames keep in a cycle.
+	for at := n.dentryKey.Load(); at != nil && len(ancestry) < unix.PathMax; at = at.parent.dentryKey.Load() {
+		ancestry = append(ancestry, at.parent)
+	}
+	return ancestry
 }
 
 // mirrorRename moves directory nodes as the kernel moves their dentries.
@@ -40,7 +79,6 @@ func (fs *fileSystem) moveNode(n *kernelNode, to dentryKey) {
 	n.inode.mu.Lock()
 	defer n.inode.mu.Unlock()
 	if n.lookupCount > 0 {
-		n.dentryKey.Store(&to)
-		fs.directoryNodes.replace(to, n)
+		fs.setDentryKey(n, to)
 	}
 }

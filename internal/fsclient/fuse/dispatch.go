@@ -22,6 +22,7 @@ import (
 )
 
 const (
+	opcodeLookup     = 1
 	replyHeaderBytes = int(unsafe.Sizeof(fuse.OutHeader{}))
 	// maxPlainReplyBytes bounds a reply whose request has no size field. The longest is that of READLINK.
 	maxPlainReplyBytes = replyHeaderBytes + unix.PathMax
@@ -115,6 +116,9 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 		protocol = d.helperProtocol
 	} else if d.violatesReadOnly(request) {
 		d.sendReply(header, encodeReplyHeader(nil, header, fuse.EROFS, 0))
+		return
+	} else if status := d.fs.getDeferredError(header); !status.Ok() && header.Opcode != opcodeLookup {
+		d.sendReply(header, encodeReplyHeader(nil, header, status, 0)) // Lookup may have to defer it again.
 		return
 	}
 	isRead := header.Opcode == requestloop.OpcodeRead && protocol == d.protocol

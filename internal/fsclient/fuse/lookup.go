@@ -21,16 +21,30 @@ import (
 func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	ctx, parent, err := fs.beginPathRequest(header)
 	defer ctx.finish()
-	if err != nil {
-		return fs.toStatus(err)
+	at := dentryKey{parent, name}
+	status := cmp.Or(fs.toStatus(err), fs.getDeferredError(header))
+	if status.Ok() {
+		status = fs.lookUpName(ctx, header, at, out)
 	}
-	if aliased := fs.findAliasedNode(header, name); aliased != nil {
+	if status.Ok() || status == fuse.ENOENT || status == fuse.EINTR || status == fuse.Status(syscall.ENOMEM) {
+		return status
+	}
+	return fs.keepDentry(header, at, status, out)
+}
+
+func (fs *fileSystem) lookUpName(
+	ctx *requestContext, header *fuse.InHeader, at dentryKey, out *fuse.EntryOut,
+) fuse.Status {
+	if aliased := fs.findAliasedNode(header, at.name); aliased != nil {
 		return aliased.replyWithAlias(out)
 	}
+	if moving := fs.moves.findHelperNode(ctx.thread); moving != nil {
+		return fs.lookUpForMove(ctx, header, at, moving, out)
+	}
 	fs.threads.dropAbandonedRetry(ctx.thread)
-	at := dentryKey{parent, name}
 	caller := fs.getCaller(header)
-	if err := fs.checkLeadingParents(ctx, ctx.thread, at); err != nil {
+	depth, err := fs.checkParentComponents(ctx, at.name)
+	if err != nil {
 		return fs.toStatus(err)
 	}
 	if fs.isReplacedDestination(ctx.thread, at) || fs.isCreatedName(ctx, caller, at) {
@@ -46,8 +60,13 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		lookupStart, isCacheable = fs.entries.BeginLookup(&known.entry, entrycache.Thread(header.Pid))
 	}
 	read, err := fs.readName(ctx, caller, at)
+	if status, isAnswered := fs.moveDisplacedDirectory(ctx, header, at, read.state, err, out); isAnswered {
+		return status
+	}
 	if err == nil && read.state.IsDirectory() {
 		err = fs.checkSearchBeforeDot(ctx, header, at, read.state.Attributes)
+	} else if err == nil {
+		err = fs.checkLinkTarget(ctx, at.name, string(read.state.SymlinkTarget), depth)
 	}
 	if err != nil {
 		return fs.toStatus(err)
@@ -77,12 +96,16 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	n := fs.nodes.get(nodeID(out.NodeId))
 	if n.view != nil {
 		fs.recordFileRead(ctx.thread, n, read)
-		fs.prefetchSiblingStates(ctx, parent.inode, state)
+		fs.prefetchSiblingStates(ctx, at.parent.inode, state)
 		out.SetAttrTimeout(max(out.AttrTimeout()-ctx.startTime.Sub(read.startTime), 0))
 	}
 	// The kernel's timeout starts with the reply, so a reply that has one must not wait.
 	if state.IsDirectory() && out.EntryTimeout() == 0 {
 		fs.prepareNextLookups(ctx, caller, n)
+	}
+	if state.IsDirectory() {
+		fs.recordDescent(ctx, n, depth+1)
+		fs.clearDeferredError(deferredErrorKey{ctx.thread, n.id})
 	}
 	return fuse.OK
 }
@@ -93,9 +116,7 @@ func (fs *fileSystem) replyWithEntry(
 	at dentryKey, state metaclient.State, out *fuse.EntryOut,
 ) (err error) {
 	if state.IsDirectory() {
-		i := fs.lockInode(state)
-		defer i.mu.Unlock()
-		fs.fillEntry(fs.selectDirectoryNode(i, at), thread, out)
+		fs.replyWithDirectory(thread, at, state, fs.findMovedNode(thread, state.GetInode(), at), out)
 		return nil
 	}
 	tracked := fs.threads.get(thread)
@@ -137,7 +158,7 @@ func (fs *fileSystem) replyWithEntry(
 	var n *kernelNode
 	if view != nil {
 		n = fs.selectViewNode(i, view)
-		n.recordDentry(at, mounter)
+		fs.recordDentry(n, at, mounter)
 		if call.AddsWatch() && n.watch == nil {
 			n.watch = &fileWatch{state.Version.GetNumber()}
 		}

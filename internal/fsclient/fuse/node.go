@@ -44,6 +44,8 @@ type kernelNode struct {
 	// dentryKey needs no lock.
 	dentryKey atomic.Pointer[dentryKey]
 	entry     entrycache.Entry
+	// hasSubdirectory is set once ".." can lead to the node.
+	hasSubdirectory atomic.Bool
 
 	// isPrivate is set for a special file or a symbolic link if LOOKUP must not return the node again.
 	isPrivate bool
@@ -78,6 +80,17 @@ func (fs *fileSystem) insertNode(n *kernelNode) *kernelNode {
 	return fs.nodes.add(n.id, n)
 }
 
+// listNodes returns the nodes of the inode number, oldest first.
+func (fs *fileSystem) listNodes(number ids.Inode) []*kernelNode {
+	i := fs.inodes.get(number)
+	if i == nil {
+		return nil
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return slices.Clone(i.nodes)
+}
+
 // Forget drops kernel references to a node. It must not block: the request loop starts no other
 // reader during a FORGET, and the holder of a lock of the file may be waiting for a shard.
 // The kernel's references bound the number of these goroutines.
@@ -103,7 +116,12 @@ func (fs *fileSystem) removeIfUnused(n *kernelNode) {
 		fs.directoryNodes.removeValue(*at, n)
 	}
 	i.nodes = sliceedit.RemoveElement(i.nodes, n)
-	i.dentries = slices.DeleteFunc(i.dentries, func(dentry fileDentry) bool { return dentry.node == n })
+	i.dentries = slices.DeleteFunc(i.dentries, func(dentry fileDentry) bool {
+		if n.mayBeBound {
+			fs.coveredFiles.removeValue(dentry.dentryKey, n)
+		}
+		return dentry.node == n
+	})
 	if n.view != nil {
 		n.view.Release()
 	}

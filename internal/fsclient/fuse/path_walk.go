@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/leasecache"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
@@ -33,6 +34,14 @@ func newEntryCache() (*entrycache.Cache, error) {
 // beginPathRequest is beginRequest for a request that may be part of a path walk.
 func (fs *fileSystem) beginPathRequest(header *fuse.InHeader) (*requestContext, *kernelNode, error) {
 	ctx, n := fs.beginRequest(header)
+	switch header.Opcode {
+	case opcodeLookup, requestloop.OpcodeUnlink, requestloop.OpcodeRmdir, requestloop.OpcodeRename,
+		requestloop.OpcodeRename2: // Lookup checks the path to a name.
+	default:
+		if _, err := fs.checkParentComponents(ctx, ""); err != nil {
+			return ctx, n, err
+		}
+	}
 	if !fs.options.EntryCache {
 		return ctx, n, nil
 	}

@@ -34,7 +34,7 @@ func (fs *stoppableFileSystem) Lookup(
 	interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut,
 ) fuse.Status {
 	if fs.isRefused(header) {
-		return statusNotConnected
+		return fs.keepDentry(header, dentryKey{fs.nodes.get(fuse.FUSE_ROOT_ID), name}, statusNotConnected, out)
 	}
 	return fs.fileSystem.Lookup(interrupt, header, name, out)
 }

@@ -56,6 +56,7 @@ type threadState struct {
 	// earlierEntry is the last one with another dentry key.
 	lastEntry, earlierEntry foundEntry
 	entryTime               time.Time
+	descent                 descent
 	// request is set when an OPEN, RENAME or RMDIR is answered with ESTALE, which
 	// makes the kernel repeat the path walk and the request once.
 	request nodeRequest

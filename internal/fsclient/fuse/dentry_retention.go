@@ -1,0 +1,153 @@
+package fuse
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/mountpoint"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+)
+
+// If the LOOKUP of a name that the kernel remembers returns another node, or any error but ENOMEM and EINTR, the
+// kernel drops the dentry. That detaches all mounts on and below it, in every mount namespace, so that writes reach
+// the directories that they covered. It also makes getcwd fail there. See journal/dentry-retention.md.
+
+// hasMounts reports whether something is mounted on or below a dentry key, in any visible mount namespace.
+func (fs *fileSystem) hasMounts(at dentryKey) bool {
+	device, err := fs.getDevice()
+	path := at.getPath()
+	return err == nil && slices.ContainsFunc(procfs.ListMountPoints(device, func(threadID) bool { return true }),
+		func(mountPoint string) bool { return mountpoint.IsWithin(mountPoint, path) })
+}
+
+// hasWorkingDirectory reports whether a visible process works in or below directory.
+func (fs *fileSystem) hasWorkingDirectory(directory *kernelNode) bool {
+	device, _ := fs.getDevice() // After an error, no directory has this device number.
+	for number := range procfs.ListWorkingDirectories(device) {
+		for _, n := range fs.listNodes(ids.Inode(number)) {
+			if slices.Contains(n.listAncestry(), directory) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// keepDentry answers a LOOKUP that has failed with status, although the name may still exist.
+func (fs *fileSystem) keepDentry(
+	header *fuse.InHeader, at dentryKey, status fuse.Status, out *fuse.EntryOut,
+) fuse.Status {
+	directory := fs.directoryNodes.get(at)
+	if directory == nil && fs.coveredFiles.get(at) == nil && fs.moves.findMove(at) == nil {
+		return status
+	}
+	fs.requests.EnsureReader()
+	call := systemcall.Wait(int(header.Pid))
+	if directory != nil && fs.canDeferError(header, call, at) {
+		return fs.deferError(header, call, directory, status, out)
+	}
+	// A mount that cannot see its caller cannot see the mounts of other jobs either.
+	if header.Pid != 0 && !fs.hasMounts(at) && !fs.moves.findMove(at).mayFollow(header.Unique) {
+		return status
+	}
+	if fs.getDeferredError(header) == fuse.Status(syscall.ESTALE) {
+		return fuse.EINTR // A parent has just moved, so the caller's next walk takes another way.
+	}
+	fs.options.Logger.Warn("a lookup fails with ENOMEM, because its own error would detach the mounts at its path",
+		"path", at.getPath(), "error", syscall.Errno(status), "pid", header.Pid)
+	return fuse.Status(syscall.ENOMEM)
+}
+
+// moveDisplacedDirectory answers a LOOKUP whose result, state or readErr, would make the kernel drop a renamed
+// directory that is in use.
+func (fs *fileSystem) moveDisplacedDirectory(
+	ctx *requestContext, header *fuse.InHeader, at dentryKey, state metaclient.State, readErr error, out *fuse.EntryOut,
+) (_ fuse.Status, isAnswered bool) {
+	if readErr != nil && !errors.Is(readErr, syscall.ENOENT) {
+		return fuse.OK, false
+	}
+	current := ids.Inode(state.GetAttributes().GetInode())
+	if directory := fs.directoryNodes.get(at); directory != nil && directory.inode.number != current {
+		fs.requests.EnsureReader()
+		_, err := fs.readParent(ctx, directory.inode.number)
+		switch {
+		case errors.Is(err, syscall.ENOENT): // A local rmdir detaches the mounts of other namespaces too.
+		case err != nil:
+			return fs.toStatus(err), true
+		case fs.hasMounts(at) || fs.hasWorkingDirectory(directory):
+			return fs.replyAfterMove(ctx, header, at, fs.startMove(directory, at), out)
+		}
+	}
+	switch move := fs.moves.findMove(at); {
+	case move == nil || move.node.inode.number == current:
+	case move.mayFollow(ctx.id): // The request may revalidate the dentry that has moved since.
+		return fs.replyAfterMove(ctx, header, at, move, out)
+	case move.hasFailed() && fs.hasMounts(at):
+		return fs.replyAfterMove(ctx, header, at, fs.startMove(move.node, at), out)
+	}
+	return fuse.OK, false
+}
+
+// replyAfterMove answers a LOOKUP of the dentry key that move leaves. If isAnswered is false, the kernel may drop the
+// dentry, which has no mounts. The move then adds it to the tree again.
+func (fs *fileSystem) replyAfterMove(
+	ctx *requestContext, header *fuse.InHeader, at dentryKey, move *dentryMove, out *fuse.EntryOut,
+) (_ fuse.Status, isAnswered bool) {
+	call := systemcall.Wait(int(ctx.thread))
+	canWait := !call.MayLockParentOf(at.name) && fs.moves.findHelperNode(ctx.thread) == nil
+	hasMounts := fs.hasMounts(at) || fs.hasMounts(*move.node.dentryKey.Load())
+	canDefer := func() bool {
+		return !call.MayEndAtDirectory(at.name) && fs.canDeferError(header, call, *move.node.dentryKey.Load())
+	}
+	if !hasMounts && (!canWait || !canDefer()) {
+		return fuse.OK, false
+	}
+	// ESTALE makes the kernel repeat the path walk. A later LOOKUP that got the node could move the dentry back.
+	if canWait && move.waitForSuccess(ctx) && move.certainlyFollows(ctx.startTime) && canDefer() {
+		return fs.deferError(header, call, move.node, fuse.Status(syscall.ESTALE), out), true
+	}
+	if hasMounts && (move.hasFailed() || move.followsFailure) { // A program may repeat its call forever after EINTR.
+		fs.options.Logger.Warn("a lookup fails with ENOMEM until the mounts below a renamed directory have moved; "+
+			"use its new path, or unmount them", "path", at.getPath(), "pid", header.Pid)
+		return fuse.Status(syscall.ENOMEM), true
+	}
+	return fuse.EINTR, hasMounts
+}
+
+// findMovedNode returns the node of the directory number that the kernel must move to a dentry key, or nil.
+func (fs *fileSystem) findMovedNode(thread threadID, number ids.Inode, at dentryKey) *kernelNode {
+	known := fs.directoryNodes.get(at)
+	isKnown := known != nil && known.inode.number == number
+	if n := fs.moves.findHelperNode(thread); n != nil && n != known && n.inode.number == number &&
+		(!isKnown || !fs.hasMounts(at) && !fs.hasWorkingDirectory(known)) {
+		return n
+	}
+	if isKnown {
+		return nil
+	}
+	for _, n := range slices.Backward(fs.listNodes(number)) {
+		former := n.dentryKey.Load()
+		// The kernel cannot move a directory below itself.
+		if former == nil || *former == at || fs.directoryNodes.get(*former) != n ||
+			slices.Contains(at.parent.listAncestry(), n) {
+			continue
+		}
+		fs.requests.EnsureReader()
+		if fs.hasMounts(*former) {
+			fs.startMove(n, *former) // It confirms the kernel's move, or repeats it.
+			return n
+		}
+		// A move to another parent fails with ESTALE if the caller holds the rename lock.
+		if fs.hasWorkingDirectory(n) &&
+			(former.parent == at.parent || !systemcall.Wait(int(thread)).MayLockParentOf(at.name)) {
+			return n
+		}
+	}
+	return nil
+}

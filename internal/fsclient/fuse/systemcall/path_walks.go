@@ -1,0 +1,128 @@
+package systemcall
+
+import (
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+)
+
+// walkEnd is what a call does with the last component of its paths.
+type walkEnd uint8
+
+const (
+	// sendsRequest means that a request for the inode follows its LOOKUP.
+	sendsRequest walkEnd = iota
+	// sendsNoRequest means that the kernel can refuse the call by itself if the inode is a directory.
+	sendsNoRequest
+	// changesEntry is sendsNoRequest, with the parent locked during the LOOKUP.
+	changesEntry
+)
+
+// walkSignature describes a call that walks paths.
+type walkSignature struct {
+	end         walkEnd
+	pathIndexes []int
+	// hasDescriptors is set if a directory descriptor precedes each path.
+	hasDescriptors bool
+}
+
+// walkSignatures omits the calls that keep a reference without a request, such as mount and inotify_add_watch.
+var walkSignatures = make(map[uint64]walkSignature)
+
+func addWalkSignature(signature walkSignature, numbers ...uint64) {
+	for _, number := range numbers {
+		walkSignatures[number] = signature
+	}
+}
+
+func init() {
+	addWalkSignature(walkSignature{sendsRequest, []int{0}, false}, unix.SYS_CHDIR, unix.SYS_CHROOT, unix.SYS_STATFS,
+		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR,
+		unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR)
+	addWalkSignature(walkSignature{sendsRequest, []int{1}, true}, unix.SYS_OPENAT, unix.SYS_STATX, unix.SYS_NEWFSTATAT,
+		unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT,
+		unix.SYS_UTIMENSAT)
+	addWalkSignature(walkSignature{sendsNoRequest, []int{0}, false}, unix.SYS_EXECVE, unix.SYS_TRUNCATE)
+	addWalkSignature(walkSignature{sendsNoRequest, []int{1}, true}, unix.SYS_READLINKAT)
+	addWalkSignature(walkSignature{changesEntry, []int{1}, true}, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT)
+	addWalkSignature(walkSignature{changesEntry, []int{2}, true}, unix.SYS_SYMLINKAT)
+	addWalkSignature(walkSignature{changesEntry, []int{1, 3}, true},
+		unix.SYS_LINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2)
+}
+
+// Walk is one path argument of a call. Another thread can change Path after the kernel has copied it.
+type Walk struct {
+	Path string
+	// startLink is the link in /proc to the directory at which a relative path starts.
+	startLink string
+}
+
+// ReadStart describes the directory at which the walk starts. It returns the zero value for an absolute path.
+func (w Walk) ReadStart() procfs.WalkStart {
+	if filepath.IsAbs(w.Path) {
+		return procfs.WalkStart{}
+	}
+	return procfs.ReadWalkStart(w.startLink, w.Path)
+}
+
+// ReadWalks returns the paths of the call, or nil if those are unknown.
+func (c Call) ReadWalks() (walks []Walk) {
+	signature := walkSignatures[c.number]
+	for _, index := range signature.pathIndexes {
+		descriptor, path := unix.AT_FDCWD, c.path
+		if signature.hasDescriptors {
+			descriptor = int(int32(c.registers[index-1]))
+		}
+		if path == "" {
+			path = c.readPath(index)
+		}
+		walks = append(walks, Walk{path, c.getDirectoryLink(descriptor)})
+	}
+	return walks
+}
+
+// NeedsRequestToSucceed reports whether the call certainly cannot use a directory that it has looked up without a
+// further request for that directory. The result depends only on registers, which no other thread can change.
+func (c Call) NeedsRequestToSucceed() bool {
+	if c.number == unix.SYS_STATX {
+		return c.registers[2]&unix.AT_STATX_DONT_SYNC == 0 && c.registers[3]&unix.STATX_BASIC_STATS != 0
+	}
+	_, isKnown := walkSignatures[c.number]
+	flags, _ := c.GetOpenFlags()
+	return isKnown && flags&unix.O_PATH == 0
+}
+
+func (c Call) getWalkEnd() walkEnd {
+	switch flags, _ := c.GetOpenFlags(); {
+	case flags&unix.O_CREAT != 0:
+		return changesEntry
+	case flags&(unix.O_ACCMODE|unix.O_TRUNC) != 0:
+		return sendsNoRequest
+	default:
+		return walkSignatures[c.number].end
+	}
+}
+
+// MayEndAtDirectory reports whether the kernel may refuse the call by itself, as with EEXIST or EISDIR, once it has
+// found that name is a directory.
+func (c Call) MayEndAtDirectory(name string) bool {
+	return c.getWalkEnd() != sendsRequest && c.hasLastComponent(name)
+}
+
+// MayLockParentOf reports whether the call may hold the lock of a directory while it looks up name there.
+func (c Call) MayLockParentOf(name string) bool {
+	return c == Call{} || c.getWalkEnd() == changesEntry && c.hasLastComponent(name)
+}
+
+func (c Call) hasLastComponent(name string) bool {
+	return slices.ContainsFunc(c.ReadWalks(), func(walk Walk) bool { return filepath.Base(walk.Path) == name })
+}
+
+// HasSameRegisters reports whether other differs from the call at most in the memory to which its arguments point.
+func (c Call) HasSameRegisters(other Call) bool {
+	other.path = c.path
+	return c == other
+}

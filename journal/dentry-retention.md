@@ -1,0 +1,62 @@
+# Keeping the kernel's dentries when a lookup fails or a directory moves
+
+## Problem
+
+`fuse_dentry_revalidate` reports a dentry invalid if its LOOKUP returns another node, or any error but `ENOMEM` and `EINTR`. `d_invalidate`
+then detaches every mount on and below it, in all mount namespaces. So another user's denied `stat`, a lookup in an outage, a stopping
+mount, or another mount's rename made a container's writes succeed into the directory that its volume had covered.
+
+Guests with Linux 6.1 and 6.12 showed the first three. The development machine's 7.3 did not. We first planned to apply the fix only to
+older kernels, but the newest published source that we could read has the same condition, so all kernels take one path.
+
+## Options for a failed lookup
+
+| Option | Result |
+| --- | --- |
+| Always reply `ENOMEM` for a known directory | Keeps the mounts, but every denial gets the wrong errno |
+| Wait until the outage ends | Removes `client.timeout`, and does nothing for denials |
+| `default_permissions` | A round trip per path component, and nothing for outages |
+| Unhash the dentry first, since `d_invalidate` ignores an unhashed one | No FUSE notification does that without detaching |
+| **Return the known node, and fail the caller's next request for it** | Chosen. The caller gets the right errno |
+
+The chosen option would leak access wherever no request follows. `canDeferError` therefore excludes:
+
+- Calls that keep a reference or read stored attributes: `O_PATH`, `mount`, `inotify_add_watch`, `statx` with `AT_STATX_DONT_SYNC`, and
+  every call that the mount cannot inspect. Only registers decide that, because another thread can overwrite a path.
+- A directory that is a mount point in the caller's namespace, or in that of any process of the same user.
+- Mounts with `entry_cache`, where the next component may need no request.
+
+Those calls get their own errno if nothing is mounted on or below the name, and `ENOMEM` otherwise. In the first case the kernel drops
+the dentry, and `getcwd` below it fails until the next successful lookup of the name.
+
+## Moves
+
+`d_splice_alias` moves a directory's dentry if a LOOKUP returns its node under another name. The mount does that only for directories with
+mounts or working directories, which it finds in `/proc` after it has noticed a rename: `__d_unalias` merely tries its locks and gives
+`ESTALE`, which renames of unused directories should not risk. If the old name is looked up first, a child process looks up the new one, and the
+caller gets a deferred `ESTALE`, after which the kernel repeats its walk.
+
+Moving at the lease recall was rejected. A recall precedes the rename's commit, and an idle job's directories have no lease. Keeping leases
+on all working directories would add recalls to every busy run directory.
+
+Wrong guesses:
+
+- Returning the old node to every LOOKUP of the old name near the move. A LOOKUP without a dentry then moved the directory back, and the
+  next `ENOENT` detached its mounts, in the second of 20 renames beside 8 threads. Now only a request that arrived before the moving reply
+  gets the node. One that may have been sent before the move gets `EINTR`.
+- Replying `ESTALE` once for a wrong `..`. The kernel repeats a failed revalidation in the same parent, and that second LOOKUP succeeded,
+  because the dentry had moved. `wasAncestor` remembers the former parent.
+- Two exchanged directories wait for each other's names. One now moves to a hidden name first.
+
+## Cost
+
+A successful lookup reads no more of `/proc` than before. The check for `..` now skips directories without known subdirectories, and also
+runs for a `stat` of other directories that no LOOKUP precedes. A failed lookup of a known directory, and the first lookup after a remote
+rename of one, scan `/proc`. The first lookup after a remote `rmdir` of one makes one more read.
+
+## Proof of impossibility
+
+This covers the remaining `ENOMEM` and `EINTR`. A revalidation has three outcomes in `fuse_dentry_revalidate` and `lookup_fast`: it succeeds,
+it fails with `ENOMEM` or `EINTR`, or `d_invalidate` runs. After a success, `step_into` crosses a mount point without a request,
+`do_o_path` returns a descriptor without one, and `filename_create` gives `EEXIST`. So for those calls no reply both keeps the mounts and
+gives the true result.

@@ -1,0 +1,99 @@
+package posix
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestDirectoryMovedByAnotherMount covers the mounts and working directories in and below such a directory.
+func TestDirectoryMovedByAnotherMount(t *testing.T) {
+	requireRoot(t)
+	runCases(t, startCluster(t),
+		testBindMountBelowARemotelyRenamedDirectory,
+		testBindMountsBelowExchangedDirectories,
+		testBindMountSurvivesRenamesBesideLookups,
+		testParentOfAMovedWorkingDirectory,
+		testChangeThroughTheParentOfAMovedWorkingDirectory,
+		testParentOfARenamedOrRemovedWorkingDirectory,
+	)
+}
+
+func testBindMountBelowARemotelyRenamedDirectory(t *testing.T, f fixture) {
+	for name, firstUse := range map[string]string{
+		"old name":            `test ! -e "$1/old"`,
+		"new name":            `test -d "$1/parent/new"; test ! -e "$1/old"`,
+		"path below old name": `test ! -e "$1/old/target"`,
+		"replaced old name":   `mkdir "$2/old"; touch "$1/old/created"; test -e "$2/old/created"`,
+		"file at old name":    `touch "$2/old"; test -f "$1/old"`,
+		"creation at old name": `until mkdir "$1/old" 2> error; do grep -q Interrupted error; done
+			rm error; test -d "$2/old"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, f.Cluster)
+			require.Equal(t, "file\n", runInMountNamespace(t, t.TempDir(), `
+				mkdir -p "$1/old/target" "$1/parent"; mount --bind . "$1/old/target"; mv "$2/old" "$2/parent/new"
+				`+firstUse+`
+				touch "$1/parent/new/target/file"; ls`, f.a, f.b))
+		})
+	}
+}
+
+func testBindMountsBelowExchangedDirectories(t *testing.T, f fixture) {
+	require.Equal(t, "second\nfirst\n", runInMountNamespace(t, t.TempDir(), `
+		for name in first second; do mkdir -p "$1/$name/target" $name/$name; mount --bind $name "$1/$name/target"; done
+		mv "$2/first" "$2/temporary"; mv "$2/second" "$2/first"; mv "$2/temporary" "$2/second"
+		until ls "$1/first/target" 2> error; do grep -q Interrupted error; done; ls "$1/second/target"`, f.a, f.b))
+}
+
+func testBindMountSurvivesRenamesBesideLookups(t *testing.T, f fixture) {
+	runInMountNamespace(t, t.TempDir(), `
+		touch marker; mkdir -p "$1/0/target"; mount --bind . "$1/0/target"; python3 -c "$3" "$1" "$2"`, f.a, f.b, `
+import concurrent.futures, os, sys
+with concurrent.futures.ThreadPoolExecutor(8) as pool:
+    for index in range(20):
+        os.rename(f"{sys.argv[2]}/{index}", f"{sys.argv[2]}/{index + 1}")
+        paths = [f"{sys.argv[1]}/{index + offset}/target/marker" for offset in [0, 0, 0, 1] * 4]
+        results = list(pool.map(os.path.exists, paths))
+        assert results == [False, False, False, True] * 4, (index, results)`)
+}
+
+// moveWorkingDirectoryScript moves the shell's working directory from old to new through the mount $1.
+const moveWorkingDirectoryScript = `
+	mkdir -p old/job/child new; echo old > old/settings; echo new > new/settings; ln -s ../settings old/job/link
+	cd old/job; echo result > result; mv "$1/old/job" "$1/new/job"
+	`
+
+func testParentOfAMovedWorkingDirectory(t *testing.T, f fixture) {
+	for name, firstUse := range map[string]string{
+		"leading":       `cat ../settings`,
+		"interior":      `cat child/../../settings`,
+		"symbolic link": `cat link`,
+		"stat":          `[ .. -ef "$0/new" ]; echo new`,
+		"chdir":         `env --chdir .. cat settings`,
+		"listing":       `ls -f .. | grep -x job > /dev/null; echo new`,
+		"chmod":         `chmod 600 ../settings; find "$1" -perm 600 -exec cat {} +`,
+		"getcwd":        `test ! -e "$PWD"; basename "$(dirname "$(/bin/pwd -P)")"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, f.Cluster)
+			require.Equal(t, "new\n", runShell(t, f.a, moveWorkingDirectoryScript+firstUse, f.b))
+		})
+	}
+}
+
+// The kernel cannot move the directory while the call holds its former parent's lock.
+func testChangeThroughTheParentOfAMovedWorkingDirectory(t *testing.T, f fixture) {
+	for _, command := range []string{"mv -T result ../output", "mkdir ../output", "link result ../output"} {
+		f := newFixture(t, f.Cluster)
+		require.Equal(t, "new/output\n", runShell(t, f.a, moveWorkingDirectoryScript+`
+			until error=$(`+command+` 2>&1); do [[ $error = *"Stale file handle" ]]; done
+			cd "$1"; echo */output`, f.b), command)
+	}
+}
+
+func testParentOfARenamedOrRemovedWorkingDirectory(t *testing.T, f fixture) {
+	require.Equal(t, "old\nold\n", runShell(t, f.a, `
+		mkdir -p old/job; echo old > old/settings; cd old/job
+		mv "$1/old/job" "$1/old/renamed"; cat ../settings; rmdir "$1/old/renamed"; cat ../settings`, f.b))
+}
