@@ -101,7 +101,7 @@ func (w *Writer) tryWriteLocked(
 		w.growBufferLocked(buffer, *spare)
 		*spare = nil
 	}
-	w.recordChangeLocked(offset, kind)
+	w.recordChangeLocked(offset, offset+int64(len(data)), kind)
 	w.appendToBufferLocked(buffer, data, offset)
 	return 0, nil
 }

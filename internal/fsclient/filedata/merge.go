@@ -37,6 +37,10 @@ func (w *Writer) MergeOnto(
 ) error {
 	return w.changeBase(ctx, newer, func(opened *openVersion) {
 		c := &w.content
+		for _, repacked := range w.changes.repackedRanges {
+			c.overlay.removeRange(repacked.Start, repacked.End)
+		}
+		w.changes.repackedRanges = nil
 		// If newer is a truncation, only the written bytes extend it.
 		size, ownSize := keptSize, c.size
 		for _, next := range c.overlay.listExtents(size, c.size) {
@@ -80,6 +84,7 @@ func (w *Writer) ResetTo(ctx context.Context, version Version) error {
 			w.discardBufferLocked(buffer)
 		}
 		w.resetLocked(opened, false)
+		w.history = newWriteHistory(version)
 	})
 }
 
@@ -107,6 +112,7 @@ func (w *Writer) changeBase(ctx context.Context, version Version, install func(*
 // unsaved changes, at the end of version. It returns their extents.
 func (w *Writer) resetWithTailLocked(version *openVersion, keepsBytes bool, offset int64) []extent {
 	tail, changes := w.content.overlay.listExtents(offset, w.content.size), w.changes
+	changes.repackedRanges = nil
 	// The blocks of the tail must not look unused between the two overlays.
 	for _, next := range tail {
 		next.addReferences(1)

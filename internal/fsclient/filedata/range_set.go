@@ -36,6 +36,23 @@ func (s *RangeSet) AddAll(other RangeSet) {
 	}
 }
 
+// UniteRanges returns, in linear time, a new set with the bytes of two lists that are sorted by Start.
+func UniteRanges(first, second []Range) RangeSet {
+	union := make(RangeSet, 0, max(len(first), len(second))+1)
+	for len(first)+len(second) > 0 {
+		if len(first) == 0 || len(second) > 0 && second[0].Start < first[0].Start {
+			first, second = second, first
+		}
+		if last := len(union) - 1; last >= 0 && first[0].Start <= union[last].End {
+			union[last].End = max(union[last].End, first[0].End)
+		} else {
+			union = append(union, first[0])
+		}
+		first = first[1:]
+	}
+	return union
+}
+
 // Remove deletes [start, end).
 func (s *RangeSet) Remove(start, end int64) {
 	first, limit := s.findTouching(start, end)

@@ -46,6 +46,9 @@ func (w *Writer) rewriteExtents(ctx context.Context, readDeadline time.Time, ext
 	defer w.mu.Unlock()
 	var blockOffset int32
 	for _, next := range extents {
+		if len(w.content.overlay.listExtents(next.offset, next.end())) == 0 {
+			w.changes.repackedRanges.Add(next.offset, next.end())
+		}
 		w.content.overlay.insertExtent(extent{
 			offset: next.offset, length: next.length, source: source, blockOffset: blockOffset,
 		})

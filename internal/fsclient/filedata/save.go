@@ -44,6 +44,10 @@ type SaveOptions struct {
 	// KnownID, if not nil, makes an append or a save of LockedRanges fail with ErrConflict if it cannot be combined
 	// with the versions after that one.
 	KnownID *uint64
+	// DescribesWriter states that the caller uses MarkRewriter and IsPresizing, so that the shard can judge conflicts.
+	DescribesWriter bool
+	// IsPresizing states that the writer has only set the size of a new file, which conflicts with no other save.
+	IsPresizing bool
 	// UnsavedTailBytes is the number of final bytes of an append that stay unsaved.
 	UnsavedTailBytes int64
 }
@@ -55,7 +59,7 @@ type SaveResult struct {
 	// ParentID is the version to which the changes were applied. If that is not the base
 	// of the working copy, the new version has bytes of other writers.
 	ParentID uint64
-	// DiscardedID, if not 0, is another writer's version that this partial update has undone.
+	// DiscardedID, if not 0, is another writer's version that this save has undone.
 	DiscardedID uint64
 }
 
@@ -129,6 +133,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	if plan.parentID != w.version.ID {
 		w.keepReplacedContentLocked()
 	}
+	w.recordSavedRangesLocked()
 	defer plan.base.retain().release()
 	tail := w.resetWithTailLocked(successor, keepsBytes, plan.size)
 	w.mu.Unlock()
@@ -158,6 +163,7 @@ type commitPlan struct {
 
 	base     *openVersion
 	options  SaveOptions
+	save     *namespacepb.Save
 	isAppend bool
 	// preservesBase is set if the extents below base.Size change no byte.
 	preservesBase  bool
@@ -190,6 +196,7 @@ func (w *Writer) planCommit(options SaveOptions) *commitPlan {
 		reservationID: w.reservation.id,
 		base:          w.content.base,
 		options:       options,
+		save:          w.describeSaveLocked(options),
 		isAppend:      !w.changes.hasPositionalChange,
 		preservesBase: !w.changes.overwritesBase,
 		keepSize:      w.content.keepSize,
@@ -209,6 +216,9 @@ func (p *commitPlan) run(ctx context.Context) (*namespacepb.InodeState, error) {
 	for {
 		p.parentID, p.discardedID, p.isMerged = p.base.ID, 0, false
 		state, err := p.commitReplacement(ctx)
+		if errors.Is(err, syscall.EBUSY) {
+			return nil, ErrUndoesSave
+		}
 		if !errors.Is(err, syscall.EAGAIN) {
 			return state, err
 		}
@@ -224,7 +234,7 @@ func (p *commitPlan) recordResponse(commit *namespacepb.Commit, response *namesp
 	if response.IsMerged || commit.Mode == namespacepb.CommitMode_COMMIT_MODE_APPEND {
 		p.parentID, p.isMerged = response.PreviousVersion, true
 	}
-	if response.DiscardsSave && !p.isAppend {
+	if response.DiscardsSave && !commit.Draft {
 		p.discardedID = response.PreviousVersion
 	}
 	p.draftSize = response.State.GetVersion().GetSize()
@@ -258,7 +268,7 @@ func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeS
 		commit = &namespacepb.Commit{Size: p.draftSize, BaseVersion: draft, ExpectedVersion: commit.ExpectedVersion}
 		// The draft has the bytes of the version into which its first batch was merged.
 		if p.isMerged {
-			commit.IsLockedRange, commit.ExpectedVersion = true, new(p.parentID)
+			commit.IsLockedRange, commit.ExpectedVersion = p.options.LockedRanges != nil, new(p.parentID)
 			if p.options.ExpectedID == nil {
 				commit.MinMergedSize = new(p.getMinMergedSize())
 			}
@@ -349,6 +359,9 @@ func (p *commitPlan) sendCommit(
 	store := p.base.store
 	commit.Inode, commit.HoldId = uint64(p.base.Inode), p.base.protection.holdID
 	commit.ReservationId = p.reservationID
+	if !p.isAppend && p.options.DescribesWriter {
+		commit.Save = p.save
+	}
 	if !commit.Draft {
 		commit.Changes, commit.CtimeNs = p.options.Changes, p.options.ChangeTime
 		commit.IsMtimeTentative = p.options.IsMtimeTentative

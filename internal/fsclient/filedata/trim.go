@@ -178,7 +178,7 @@ func (s *Store) TrimLastBlock(ctx context.Context, truncated Version) (*SaveResu
 		return nil, err
 	}
 	w.mu.Lock()
-	w.recordChangeLocked(truncated.Size, changeAppend)
+	w.recordChangeLocked(truncated.Size, truncated.Size, changeAppend)
 	w.mu.Unlock()
 	return w.Save(ctx, SaveOptions{Changes: &namespacepb.AttributeChanges{MtimeNow: true}})
 }

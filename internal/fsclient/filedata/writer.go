@@ -38,6 +38,7 @@ type Writer struct {
 	// version is content.base.Version, which outlives Close.
 	version Version
 	changes changeSummary
+	history writeHistory
 	// reservedRanges has the ranges whose quota is preallocated. A change also needs operationMu.
 	reservedRanges RangeSet
 	// replacedBaseBytes is a lower bound on the data of the base that changes have replaced or removed.
@@ -69,6 +70,10 @@ type changeSummary struct {
 	overwritesBase bool
 	// hasPositionalChange is set by any change but an Append.
 	hasPositionalChange bool
+	// truncatedSize is the size of the last truncation that did not extend the file, or 0.
+	truncatedSize int64
+	// repackedRanges are the parts of the overlay that only repeat data of the base.
+	repackedRanges RangeSet
 	// refusal is the error of a write that was refused among these changes, or nil.
 	refusal error
 }
@@ -107,6 +112,7 @@ func (s *Store) OpenWriter(ctx context.Context, version Version) (*Writer, error
 	}
 	w := &Writer{store: s, reservation: s.newReservation(version.Inode), buffers: make(map[int64]*dirtyBuffer)}
 	w.resetLocked(opened, false)
+	w.history = newWriteHistory(version)
 	return w, nil
 }
 
@@ -192,7 +198,12 @@ func (w *Writer) Truncate(ctx context.Context, size int64) error {
 	if w.err != nil {
 		return w.err
 	}
-	w.recordChangeLocked(size, changePositional)
+	w.recordChangeLocked(size, math.MaxInt64, changePositional)
+	if size <= w.content.size {
+		w.changes.truncatedSize = size
+		w.history.isRewriter = w.history.isRewriter || size == 0 && w.content.size > 0
+		w.history.savedRanges.Remove(size, math.MaxInt64)
+	}
 	w.content.overlay.removeRange(size, w.content.size)
 	w.content.size, w.content.keepSize = size, min(size, w.content.keepSize)
 	w.reservation.truncate(size)
@@ -229,7 +240,7 @@ func (w *Writer) insertExtent(inserted extent) error {
 	if w.err != nil {
 		return w.err
 	}
-	w.recordChangeLocked(inserted.offset, changePositional)
+	w.recordChangeLocked(inserted.offset, inserted.end(), changePositional)
 	if inserted.source == nil && inserted.offset >= w.content.keepSize {
 		w.content.overlay.removeRange(inserted.offset, inserted.end())
 	} else {
@@ -247,8 +258,9 @@ const (
 	changeAppend
 )
 
-// recordChangeLocked marks the writer as dirty. Call it before any change of the bytes from offset on.
-func (w *Writer) recordChangeLocked(offset int64, kind changeKind) {
+// recordChangeLocked marks the writer as dirty. Call it before any change of the bytes in [offset, end).
+func (w *Writer) recordChangeLocked(offset, end int64, kind changeKind) {
+	w.changes.repackedRanges.Remove(offset, end)
 	if offset < w.content.size {
 		w.detachLiveViewLocked()
 	}
@@ -288,6 +300,7 @@ func (w *Writer) Rebase(ctx context.Context, newer Version) (bool, error) {
 	}
 	w.keepReplacedContentLocked()
 	w.resetLocked(opened, newer.Extends(status.Base))
+	w.history = newWriteHistory(newer)
 	return true, nil
 }
 

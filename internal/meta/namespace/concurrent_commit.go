@@ -15,7 +15,7 @@ import (
 )
 
 // This file decides what becomes of a commit whose base is not the newest version.
-// By default it replaces that version as a whole (F2).
+// Unless it merges, or parallel_saves.go refuses it, it replaces that version as a whole (F2).
 
 // maxChangeTimeLead is how far Commit.ctime_ns may be ahead of the shard's clock.
 const maxChangeTimeLead = time.Second
@@ -28,8 +28,13 @@ func getLockedRangeOrigin(record *shardpb.VersionRecord) uint64 {
 // canMergeLockedRange reports whether the edits of commit apply to newest instead of
 // its base. The locks of the commits in between keep their ranges apart from its own.
 func canMergeLockedRange(newest *shardpb.VersionRecord, commit *namespacepb.Commit) bool {
-	return commit.IsLockedRange && commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE &&
-		getLockedRangeOrigin(newest) <= commit.BaseVersion && commit.BaseVersion <= newest.GetNumber()
+	return commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE &&
+		hasMissedOnlyLockedRanges(newest, commit, commit.BaseVersion)
+}
+
+// hasMissedOnlyLockedRanges reports whether commit and all commits after the version parent have locked ranges.
+func hasMissedOnlyLockedRanges(newest *shardpb.VersionRecord, commit *namespacepb.Commit, parent uint64) bool {
+	return commit.IsLockedRange && getLockedRangeOrigin(newest) <= parent && parent <= newest.GetNumber()
 }
 
 // getAppendOrigin returns the version from which only appends lead to record.
@@ -72,12 +77,13 @@ func (e *execution) getMergedSize(newest *shardpb.VersionRecord, commit *namespa
 // maxLaterEdits bounds the work of one draft merge.
 const maxLaterEdits = 4 * namespacepb.MaxCommitExtents
 
-// canMergeDraft reports whether commit publishes a merged draft that has missed only locked-range commits.
+// canMergeDraft reports whether commit publishes a merged draft that can take in the commits that it has missed.
 func (e *execution) canMergeDraft(newest *shardpb.VersionRecord, commit *namespacepb.Commit) bool {
 	parent := commit.GetExpectedVersion()
-	return commit.IsLockedRange && commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE &&
-		commit.ExpectedVersion != nil && commit.MinMergedSize != nil && e.isAtLeast(version.Format3) &&
-		getLockedRangeOrigin(newest) <= parent && parent < min(newest.GetNumber(), commit.BaseVersion)
+	return commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE && commit.ExpectedVersion != nil &&
+		commit.MinMergedSize != nil && e.isAtLeast(version.Format3) &&
+		parent < min(newest.GetNumber(), commit.BaseVersion) &&
+		(hasMissedOnlyLockedRanges(newest, commit, parent) || e.canMergeFill(newest, commit, parent))
 }
 
 // resolveDraftMerge is resolveEdit if canMergeDraft. It fails with EAGAIN if the client must build a new draft.
@@ -91,8 +97,12 @@ func (e *execution) resolveDraftMerge(inode *shardpb.InodeRecord, commit *namesp
 	if err != nil {
 		return versionEdit{}, err
 	}
-	laterEdits, isComplete, err := blocklist.ListDifferences(
-		e.newPageReader(getNumber(inode)), parent.GetRoot(), newest.Root, maxLaterEdits)
+	pages := e.newPageReader(getNumber(inode))
+	laterEdits, isComplete, err := blocklist.ListDifferences(pages, parent.GetRoot(), newest.Root, maxLaterEdits)
+	mustOnlyFill := !hasMissedOnlyLockedRanges(newest, commit, parent.GetNumber())
+	if err == nil && mustOnlyFill {
+		err = checkLaterFills(pages, parent, draft, laterEdits)
+	}
 	if err != nil {
 		return versionEdit{}, err
 	}
@@ -106,13 +116,16 @@ func (e *execution) resolveDraftMerge(inode *shardpb.InodeRecord, commit *namesp
 	}
 	return versionEdit{
 		base: draft, keepSize: min(draft.Size, size), size: size, extents: commit.Extents, laterEdits: laterEdits,
+		isDraftMerge: true, isMerged: true, mustOnlyFill: mustOnlyFill,
 	}, nil
 }
 
 // getLockedRangeDepth returns the depth of the version with the given number that commit
 // makes. A conditional commit publishes a draft that was merged into newest.
-func getLockedRangeDepth(newest *shardpb.VersionRecord, commit *namespacepb.Commit, number uint64) uint64 {
-	if canMergeLockedRange(newest, commit) || commit.IsLockedRange && commit.ExpectedVersion != nil {
+func getLockedRangeDepth(
+	newest *shardpb.VersionRecord, commit *namespacepb.Commit, edit versionEdit, number uint64,
+) uint64 {
+	if commit.IsLockedRange && (edit.isMerged || commit.ExpectedVersion != nil) {
 		return number - getLockedRangeOrigin(newest)
 	}
 	return 0
@@ -121,23 +134,16 @@ func getLockedRangeDepth(newest *shardpb.VersionRecord, commit *namespacepb.Comm
 // describeCommit returns the response to commit, without a state. Responses are stored, so
 // their fields depend on the shard's format.
 func (e *execution) describeCommit(
-	newest *shardpb.VersionRecord, commit *namespacepb.Commit, edits *shardpb.EditSummary,
+	newest *shardpb.VersionRecord, commit *namespacepb.Commit, edit versionEdit,
 ) *namespacepb.MutateResponse {
 	if !e.isAtLeast(version.Format2) {
 		return new(namespacepb.MutateResponse)
 	}
-	isMerged := canMergeLockedRange(newest, commit) || e.canMergeDraft(newest, commit)
 	return &namespacepb.MutateResponse{
 		PreviousVersion: newest.GetNumber(),
-		IsMerged:        isMerged,
-		DiscardsSave:    !isMerged && discardsSave(newest, commit, edits),
+		IsMerged:        edit.isMerged,
+		DiscardsSave:    e.discardsSave(newest, commit, edit),
 	}
-}
-
-// discardsSave reports whether commit completes a partial update that has missed newest.
-func discardsSave(newest *shardpb.VersionRecord, commit *namespacepb.Commit, edits *shardpb.EditSummary) bool {
-	return commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE && edits.BaseVersion < newest.GetNumber() &&
-		!edits.IsRewrite && newest.GetSize() > 0 && edits.WrittenBytes < commit.Size
 }
 
 // chooseChangeTime returns the ctime after a commit that asks for requested, which may be 0.

@@ -1,0 +1,76 @@
+package filedata
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// The shard decides whether a save merges with the versions that other clients have published since its base,
+// replaces them or fails (F2). This file gives it the facts about the writer.
+
+// ErrUndoesSave is the permanent failure of a partial update that conflicts with another client's save.
+var ErrUndoesSave = fmt.Errorf("the changes would undo a save of another mount or client; parallel writers must "+
+	"fill disjoint ranges of a new file, so remove the file first, or lock the ranges with fcntl: %w", syscall.EIO)
+
+// maxSavedRanges bounds writeHistory.savedRanges. A writer that exceeds it may be taken for a partial updater.
+const maxSavedRanges = 1024
+
+// writeHistory describes the changes of a writer since its open, or since it moved to another writer's version.
+type writeHistory struct {
+	// isRewriter is set by O_TRUNC, and by the truncation of a nonempty file to 0.
+	isRewriter bool
+	// wasNonempty is set if the file had bytes at first. Only then savedRanges has the lowest ranges that were saved.
+	wasNonempty bool
+	savedRanges RangeSet
+}
+
+func newWriteHistory(base Version) writeHistory { return writeHistory{wasNonempty: base.Size > 0} }
+
+// MarkRewriter records an O_TRUNC, which makes a rewriter even if the file is empty.
+func (w *Writer) MarkRewriter() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.history.isRewriter = true
+}
+
+// listWrittenRangesLocked returns the unsaved writes and history.savedRanges.
+func (w *Writer) listWrittenRangesLocked() RangeSet {
+	written := w.content.listOverlayRanges()
+	written.RemoveAll(w.changes.repackedRanges)
+	return UniteRanges(written, w.history.savedRanges)
+}
+
+// recordSavedRangesLocked follows a commit, and precedes the reset of the overlay.
+func (w *Writer) recordSavedRangesLocked() {
+	if w.history.wasNonempty && !w.history.isRewriter && w.changes.hasPositionalChange {
+		written := w.listWrittenRangesLocked().Clip(0, w.content.size)
+		w.history.savedRanges = append(RangeSet(nil), written[:min(len(written), maxSavedRanges)]...)
+	}
+}
+
+func (w *Writer) describeSaveLocked(options SaveOptions) *namespacepb.Save {
+	c := &w.content
+	save := &namespacepb.Save{
+		BaseVersion: c.base.ID, BaseSize: uint64(c.base.Size),
+		HasExactSize: c.size > 0 && c.size == w.changes.truncatedSize,
+	}
+	for _, repacked := range w.changes.repackedRanges {
+		save.RepackedBytes += uint64(repacked.End - repacked.Start)
+	}
+	switch {
+	case options.IsPresizing:
+		save.Kind = namespacepb.SaveKind_SAVE_KIND_PRESIZE
+	case w.history.isRewriter:
+		save.Kind = namespacepb.SaveKind_SAVE_KIND_REWRITE
+	case w.changes.hasPositionalChange:
+		if written := w.listWrittenRangesLocked(); len(written) > 0 && written.Contains(0, max(c.keepSize, 1)) {
+			save.WrittenPrefixSize = uint64(min(written[0].End, c.size))
+			if w.history.wasNonempty {
+				save.Kind = namespacepb.SaveKind_SAVE_KIND_OVERWRITE
+			}
+		}
+	}
+	return save
+}
