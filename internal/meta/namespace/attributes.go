@@ -77,6 +77,9 @@ func (e *execution) setXattr(inode *shardpb.InodeRecord, set *namespacepb.SetXat
 	if err := e.caller.CheckXattrChange(attributes); err != nil {
 		return err
 	}
+	if err := e.checkSharedMark(attributes, set); err != nil {
+		return err
+	}
 	xattrKey := e.makeInodeKey(tableXattr, getNumber(inode)).addBytes(set.Name...)
 	oldValue, exists, err := readValue(e.batch, xattrKey)
 	switch {
@@ -97,6 +100,9 @@ func (e *execution) setXattr(inode *shardpb.InodeRecord, set *namespacepb.SetXat
 		return err
 	}
 	e.advanceChangeTime(inode)
+	if e.changesSharedMark(set) {
+		attributes.IsSharedDirectory = !set.Remove
+	}
 	if set.Remove {
 		attributes.XattrCount--
 		return e.batch.Delete(xattrKey, nil)

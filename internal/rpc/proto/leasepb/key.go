@@ -116,7 +116,9 @@ func ListMutationKeys(request *namespacepb.MutateRequest) []Key {
 		}
 		return []Key{MakeStateKey(inode)}
 	case *namespacepb.MutateRequest_SetXattr:
-		return []Key{MakeStateKey(inode)}
+		if string(operation.SetXattr.Name) != namespacepb.SharedDirectoryXattr {
+			return []Key{MakeStateKey(inode)}
+		}
 	case *namespacepb.MutateRequest_SetAttributes:
 		changes := operation.SetAttributes.Changes
 		if changes == nil || !changes.AffectsPermissions() && changes.Project == nil {

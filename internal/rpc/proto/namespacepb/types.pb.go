@@ -168,6 +168,8 @@ type Attributes struct {
 	// Whether a lock of LOCK_CLASS_SAVE was held after the last call for that class. It does
 	// not change ctime_ns, and stays set if the lock ends with its session.
 	HasPendingSave bool `protobuf:"varint,17,opt,name=has_pending_save,json=hasPendingSave,proto3" json:"has_pending_save,omitempty"`
+	// From format 5, directories only: whether the extended attribute user.vulcan.shared is set.
+	IsSharedDirectory bool `protobuf:"varint,30,opt,name=is_shared_directory,json=isSharedDirectory,proto3" json:"is_shared_directory,omitempty"`
 	// Split directories only: the hidden directory inodes that store the names which did
 	// not exist at the split. It never changes.
 	Partitions []uint64 `protobuf:"varint,50,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
@@ -337,6 +339,13 @@ func (x *Attributes) GetDefaultAcl() []byte {
 func (x *Attributes) GetHasPendingSave() bool {
 	if x != nil {
 		return x.HasPendingSave
+	}
+	return false
+}
+
+func (x *Attributes) GetIsSharedDirectory() bool {
+	if x != nil {
+		return x.IsSharedDirectory
 	}
 	return false
 }
@@ -1294,7 +1303,7 @@ var File_namespacepb_types_proto protoreflect.FileDescriptor
 
 const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xcb\x06\n" +
+	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xfb\x06\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1318,7 +1327,8 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"access_acl\x18\x0f \x01(\fR\taccessAcl\x12\x1f\n" +
 	"\vdefault_acl\x18\x10 \x01(\fR\n" +
 	"defaultAcl\x12(\n" +
-	"\x10has_pending_save\x18\x11 \x01(\bR\x0ehasPendingSave\x12\x1e\n" +
+	"\x10has_pending_save\x18\x11 \x01(\bR\x0ehasPendingSave\x12.\n" +
+	"\x13is_shared_directory\x18\x1e \x01(\bR\x11isSharedDirectory\x12\x1e\n" +
 	"\n" +
 	"partitions\x182 \x03(\x04R\n" +
 	"partitions\x12!\n" +

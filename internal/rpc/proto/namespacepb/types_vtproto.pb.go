@@ -40,6 +40,7 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.XattrCount = m.XattrCount
 	r.WasLockedExclusively = m.WasLockedExclusively
 	r.HasPendingSave = m.HasPendingSave
+	r.IsSharedDirectory = m.IsSharedDirectory
 	r.PartitionOf = m.PartitionOf
 	r.ChangeCount = m.ChangeCount
 	r.EntryChangeCount = m.EntryChangeCount
@@ -410,6 +411,9 @@ func (this *Attributes) EqualVT(that *Attributes) bool {
 		return false
 	}
 	if this.HasPendingSave != that.HasPendingSave {
+		return false
+	}
+	if this.IsSharedDirectory != that.IsSharedDirectory {
 		return false
 	}
 	if len(this.Partitions) != len(that.Partitions) {
@@ -926,6 +930,18 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.IsSharedDirectory {
+		i--
+		if m.IsSharedDirectory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.HasPendingSave {
 		i--
@@ -1856,6 +1872,9 @@ func (m *Attributes) SizeVT() (n int) {
 	if m.HasPendingSave {
 		n += 3
 	}
+	if m.IsSharedDirectory {
+		n += 3
+	}
 	if len(m.Partitions) > 0 {
 		l = 0
 		for _, e := range m.Partitions {
@@ -2543,6 +2562,26 @@ func (m *Attributes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPendingSave = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSharedDirectory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSharedDirectory = bool(v != 0)
 		case 50:
 			if wireType == 0 {
 				var v uint64
