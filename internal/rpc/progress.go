@@ -17,8 +17,9 @@ const slowBodyDuration = 100 * time.Millisecond
 // Progress tells a call that waits for a slow link from one that waits for its server. It observes one call at a time.
 // The zero value is ready.
 type Progress struct {
-	mu         sync.Mutex
-	connection *clientConnection
+	mu             sync.Mutex
+	connection     *clientConnection
+	connectionTime time.Time
 	// requestEnd is the offset in the connection's stream at which the request ends.
 	requestEnd uint64
 	// acknowledgedBytes is the offset that the server's machine had acknowledged at the last poll.
@@ -40,6 +41,7 @@ func beginProgress(ctx context.Context, connection *clientConnection) *Progress 
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.connection, p.requestEnd, p.acknowledgedBytes = connection, math.MaxUint64, 0
+		p.connectionTime = time.Now()
 	}
 	return p
 }
@@ -50,6 +52,13 @@ func (p *Progress) recordQueuedRequest() {
 		defer p.mu.Unlock()
 		p.requestEnd = p.connection.socket.writtenBytes.Load()
 	}
+}
+
+// GetConnectionTime returns when the call obtained its connection, or the zero time while it waits for a dial.
+func (p *Progress) GetConnectionTime() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.connectionTime
 }
 
 // GetLastTime returns when the link last moved bytes of the call or bytes ahead of it, or the zero time.

@@ -117,6 +117,10 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 		}
 		running.recheckTime = now.Add(recheckInterval)
 		running.observedAge = max(running.observedAge+recheckInterval, q.getCheckDelay())
+		if connectionTime := running.progress.GetConnectionTime(); !connectionTime.IsZero() {
+			// A node that has just finished a slow handshake has not had the request for that long.
+			running.observedAge = min(running.observedAge, max(now.Sub(connectionTime), q.getCheckDelay()))
+		}
 		isTransferring := running.observedAge >= probeDelay && q.window != nil && running.isTransferring(now)
 		if isTransferring && !q.window.allowsTrial() {
 			continue
