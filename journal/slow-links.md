@@ -34,3 +34,35 @@ The cost: a leader that stops responding on a slow link is replaced up to 16 tim
   round trip and would delay the very election that is needed. Only a tick that has just arrived is echoed now.
 - With scaled timeouts the simulator still had no leader after 40 s: with a round trip of 2.4 s, the two replicas' pre-votes
   crossed, and they split the vote three times. The lower replica id now wins such a tie.
+
+# Block transfers on a client's slow link
+
+## Problem
+
+Eight writers behind 40 Mbit/s stored 8 to 12 MiB in 100 s, and sent 460 MiB. Three limits measured time instead of progress:
+a server closed a connection whose request body took 10 s, a put failed after 60 s, and a late attempt was hedged, which added
+traffic to the link that made it late.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A smaller write buffer | 32 MiB stored 116 MiB, but it only moves the rate at which the same happens, and slows fast links |
+| Timeouts that scale with a measured rate | There is no measurement before the first transfer ends |
+| **Timeouts from the last progress** | Chosen. For a request, progress is `tcpi_bytes_acked` below the request's end; for a response, bytes of a body that has taken 100 ms |
+| Any traffic on the connection as progress | A call to a hung disk would never time out beside healthy calls |
+
+Progress alone makes all 64 blocks of the buffer finish together at the end, so a window also admits large transfers in order. It
+shrinks only after a transfer that was still progressing at 2 s, so an outage or a hung node does not close it.
+
+A progressing transfer is slow either at the node or at the client. Two hedges may test that; a quick success restores the allowance,
+and otherwise one more is earned per 32 transfers.
+
+| One run each, both directions limited by `tbf` | Data | Time | Sent or received |
+| --- | --: | --: | --: |
+| 40 Mbit/s, the eight writers | 140 MiB | 100 s | 457 MiB |
+| 40 Mbit/s, 24 writers; `put` | 96 MiB | 69; 71 s | 313; 318 MiB |
+| 40 Mbit/s, 24 readers; `get` | 96 MiB | 34; 32 s | 155; 146 MiB |
+| 2 Mbit/s, 3 writers; 3 readers | 12 MiB | 262; 102 s | 61; 23 MiB |
+
+A write needs three times its data. The excess of reads is hedges: a cancelled response that is already queued still crosses the link.
