@@ -89,3 +89,10 @@ Each is one run of a reproduction on a loaded machine.
 | 100 files of 4 MiB, truncated to 4 KiB | 400 MiB | 1 MiB per node |
 | Domains of 200, 200 and 1,600 MiB | 458 MiB offered at `ENOSPC` | 179 MiB offered, 188 MiB saved, then 0 offered |
 | A healthy file beside 256 blocked reads | 57 s | 0.018 s |
+
+## While a shard is down
+
+One unavailable shard stopped all reports and all exact checks, so each other shard could use the project's whole remainder. A shard without a leader
+accepts no change, so the control leader now substitutes its last report. A leader that never had one derives it from the totals that its predecessor
+stored on the other shards. An exact check adds that figure to the answers of the available shards. Refusing writes instead would have made one
+shard's outage everyone's.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -81,31 +82,50 @@ func (l *leader) sumUsage(current health) *controlpb.Usage {
 // runUsageAggregation tells each shard the limit of every project and its usage
 // on the other shards, so that no commit touches a shared counter.
 func (l *leader) runUsageAggregation() {
+	var reports usageReports
+	var unavailable []ids.GroupID
 	for ctxtime.Sleep(l.ctx, usageInterval) {
-		l.logFailure("aggregate usage", l.aggregateUsage())
+		answers, err := l.fetchUsage(unavailable)
+		unavailable = slices.DeleteFunc(slices.Clone(l.shards.ListShards()[:len(answers)]),
+			func(shard ids.GroupID) bool { return answers[shard-1] != nil })
+		if len(unavailable) < len(answers) {
+			rootShard := l.shards.GetShard(ids.RootInode)
+			err = errors.Join(err, l.distributeUsage(reports.completeRound(answers, rootShard), unavailable))
+		}
+		l.logFailure("aggregate usage", err)
 	}
 }
 
-func (l *leader) aggregateUsage() error {
-	ctx, cancel := context.WithTimeout(l.ctx, usageTimeout)
-	defer cancel()
-	reports := make([]*namespacepb.GetUsageResponse, l.shards.Count())
-	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) (err error) {
-		reports[shard-1], err = l.shards.getUsage(ctx, shard)
+// fetchUsage returns the report of each shard, or nil. It waits only briefly for those that were unavailable before.
+func (l *leader) fetchUsage(unavailable []ids.GroupID) ([]*namespacepb.GetUsageResponse, error) {
+	answers := make([]*namespacepb.GetUsageResponse, l.shards.Count())
+	return answers, l.shards.ForEach(l.ctx, func(ctx context.Context, shard ids.GroupID) error {
+		timeout := usageTimeout
+		if slices.Contains(unavailable, shard) {
+			timeout = usageInterval
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		answer, err := l.shards.getUsage(ctx, shard)
+		if err == nil {
+			answers[shard-1] = answer
+		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
+}
+
+func (l *leader) distributeUsage(reports []*namespacepb.GetUsageResponse, unavailable []ids.GroupID) error {
+	ctx, cancel := context.WithTimeout(l.ctx, usageTimeout)
+	defer cancel()
 	var inodeCount int64
 	for _, report := range reports {
 		inodeCount += report.Total.GetInodes()
 	}
 	l.inodeCount.Store(inodeCount)
 
-	rootShard := l.shards.client.Map().GetShard(ids.RootInode.Slot())
+	rootShard := l.shards.GetShard(ids.RootInode)
 	l.projects.Store(new(sumProjects(reports, rootShard)))
-	updates := planQuotaUpdates(reports, rootShard)
+	updates := planQuotaUpdates(reports, rootShard, unavailable...)
 	return l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		for _, update := range updates[shard-1] {
 			if err := l.shards.setQuota(ctx, update); err != nil {
@@ -136,22 +156,32 @@ func sumProjects(reports []*namespacepb.GetUsageResponse, rootShard ids.GroupID)
 	return projects
 }
 
-// planQuotaUpdates returns the requests that bring each shard's quotas up to
+// planQuotaUpdates returns the requests that bring each available shard's quotas up to
 // date. Both slices are indexed by shard id minus 1.
-func planQuotaUpdates(reports []*namespacepb.GetUsageResponse, rootShard ids.GroupID) [][]*namespacepb.SetQuotaRequest {
+func planQuotaUpdates(
+	reports []*namespacepb.GetUsageResponse, rootShard ids.GroupID, unavailable ...ids.GroupID,
+) [][]*namespacepb.SetQuotaRequest {
 	updates := make([][]*namespacepb.SetQuotaRequest, len(reports))
 	for project, usage := range sumProjects(reports, rootShard) {
 		limit, total := usage.limit, usage.total
+		var unavailableBytes int64
+		for _, shard := range unavailable {
+			unavailableBytes += usage.stored[shard-1].GetChargedBytes()
+		}
 		for index, quota := range usage.stored {
 			shard := ids.GroupID(index + 1)
+			if slices.Contains(unavailable, shard) {
+				continue
+			}
 			remote := &namespacepb.Usage{
 				Bytes: total.Bytes - quota.GetChargedBytes(), Inodes: total.Inodes - quota.GetLocalUsage().GetInodes(),
 			}
 			if !isSameUsage(quota.GetLimit(), limit) ||
+				limit.GetBytes() > 0 && quota.GetUnavailableBytes() != unavailableBytes ||
 				isRemoteUsageStale(quota.GetRemoteUsage(), remote, total, limit) {
 				updates[index] = append(updates[index], &namespacepb.SetQuotaRequest{
 					Group: uint32(shard), Quota: &namespacepb.Quota{
-						Project: project, Limit: limit, RemoteUsage: remote,
+						Project: project, Limit: limit, RemoteUsage: remote, UnavailableBytes: unavailableBytes,
 					}, KeepLimit: shard == rootShard,
 				})
 			}

@@ -182,6 +182,9 @@ func (e *execution) setQuota(request *namespacepb.SetQuotaRequest) error {
 	}
 	if !request.KeepRemoteUsage {
 		quota.RemoteUsage = request.Quota.GetRemoteUsage()
+		if e.isAtLeast(version.Format5) {
+			quota.UnavailableBytes = request.Quota.GetUnavailableBytes()
+		}
 	}
 	return e.writeQuota(quota)
 }

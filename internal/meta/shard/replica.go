@@ -54,8 +54,8 @@ type leader struct {
 	accesses       accessBatcher
 
 	reservations reservation.Table
-	// remoteUsageFailure is when another shard last failed to report its usage, or nil.
-	remoteUsageFailure atomic.Pointer[time.Time]
+	// remoteUsageFailures maps an ids.GroupID to the time.Time at which it last failed to report its usage.
+	remoteUsageFailures sync.Map
 }
 
 // Lead implements multiraft.Leader.

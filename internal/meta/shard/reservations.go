@@ -4,11 +4,10 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -29,7 +28,7 @@ const (
 	minHeadroomPerShard = 1 << 30
 	// remoteUsageTimeout bounds the delay that an unavailable shard adds to Reserve.
 	remoteUsageTimeout = 500 * time.Millisecond
-	// remoteUsageBackoff is how long Reserve uses the reports after that timeout.
+	// remoteUsageBackoff is how long Reserve omits a shard after that timeout.
 	remoteUsageBackoff = 5 * time.Second
 )
 
@@ -145,7 +144,7 @@ func (l *leader) reserve(
 }
 
 // measureHeadroom returns the headroom of a project that has just reserved
-// addedBytes. Near the limit it asks the other shards, unless one is unavailable.
+// addedBytes. Near the limit it asks the other shards that are available.
 func (l *leader) measureHeadroom(ctx context.Context, project uint64, addedBytes int64) (int64, error) {
 	quota, err := l.readQuota(project)
 	if err != nil {
@@ -155,11 +154,12 @@ func (l *leader) measureHeadroom(ctx context.Context, project uint64, addedBytes
 	if headroom := getHeadroom(quota); headroom/int64(max(len(shards), 1)) >= minHeadroomPerShard+addedBytes {
 		return headroom, nil
 	}
-	remoteBytes, isKnown := l.fetchRemoteBytes(ctx, project, shards)
+	remoteBytes, isComplete := l.fetchRemoteBytes(ctx, project, shards)
 	quota, err = l.recountQuota(project)
-	if isKnown {
-		quota.RemoteUsage = &namespacepb.Usage{Bytes: remoteBytes}
+	if !isComplete {
+		remoteBytes = max(remoteBytes+quota.UnavailableBytes, quota.RemoteUsage.GetBytes())
 	}
+	quota.RemoteUsage = &namespacepb.Usage{Bytes: remoteBytes}
 	return getHeadroom(quota), err
 }
 
@@ -180,35 +180,35 @@ func (s *Service) listShards() []ids.GroupID {
 	return shards
 }
 
-// fetchRemoteBytes returns what project has saved and reserved on the other shards.
-func (l *leader) fetchRemoteBytes(ctx context.Context, project uint64, shards []ids.GroupID) (_ int64, isKnown bool) {
-	failureTime := l.remoteUsageFailure.Load()
-	if len(shards) == 0 || failureTime != nil && time.Since(*failureTime) < remoteUsageBackoff {
-		return 0, false
-	}
+// fetchRemoteBytes returns what project has saved and reserved on those of the other shards that answer.
+func (l *leader) fetchRemoteBytes(
+	ctx context.Context, project uint64, shards []ids.GroupID,
+) (_ int64, isComplete bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), remoteUsageTimeout)
 	defer cancel()
-	var totalBytes atomic.Int64
-	var calls errgroup.Group
+	var totalBytes, answerCount atomic.Int64
+	var calls sync.WaitGroup
 	for _, shard := range shards {
-		if shard == l.group.GetID() {
+		failureTime, hasFailed := l.remoteUsageFailures.Load(shard)
+		if shard == l.group.GetID() || hasFailed && time.Since(failureTime.(time.Time)) < remoteUsageBackoff {
 			continue
 		}
-		calls.Go(func() error {
+		calls.Go(func() {
 			request := &namespacepb.GetUsageRequest{Group: uint32(shard), Project: project}
 			response, err := callLeader(ctx, l.service.peers, shard, namespacepb.GetUsage, (*leader).getUsage, request)
-			for _, quota := range response.GetQuotas() {
+			if err != nil {
+				l.service.options.Logger.Debug("using the reported usage of a shard", "shard", shard, "error", err)
+				l.remoteUsageFailures.Store(shard, time.Now())
+				return
+			}
+			answerCount.Add(1)
+			for _, quota := range response.Quotas {
 				totalBytes.Add(quota.GetChargedBytes())
 			}
-			return err
 		})
 	}
-	if err := calls.Wait(); err != nil {
-		l.service.options.Logger.Debug("using the reported usage of other shards", "project", project, "error", err)
-		l.remoteUsageFailure.Store(new(time.Now()))
-		return 0, false
-	}
-	return totalBytes.Load(), true
+	calls.Wait()
+	return totalBytes.Load(), int(answerCount.Load()) == len(shards)-1
 }
 
 // recountQuota is readQuota after an update of the reservations from their inodes.
