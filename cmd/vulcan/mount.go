@@ -42,6 +42,7 @@ that are open keep working until they are closed.`,
 		section.AllowSetID = section.AllowSetID || flagValues.AllowSetID
 		section.AllowDevices = section.AllowDevices || flagValues.AllowDevices
 		section.NoExec = section.NoExec || flagValues.NoExec
+		section.NoAccessTimes = section.NoAccessTimes || flagValues.NoAccessTimes
 		return daemon.RunMount(ctx, file, isPathImmutable)
 	})
 	flags := command.Flags()
@@ -54,5 +55,6 @@ that are open keep working until they are closed.`,
 	flags.BoolVar(&flagValues.AllowSetID, "allow-suid", false, "honour setuid and setgid programs")
 	flags.BoolVar(&flagValues.AllowDevices, "allow-devices", false, "honour device files")
 	flags.BoolVar(&flagValues.NoExec, "no-exec", false, "refuse to execute programs")
+	flags.BoolVar(&flagValues.NoAccessTimes, "no-atime", false, "leave atimes unchanged by reads")
 	return command
 }

@@ -86,6 +86,7 @@ func RunMount(ctx context.Context, file *config.File, isPathImmutable bool) erro
 			AllowSetID:        file.Mount.AllowSetID,
 			AllowDevices:      file.Mount.AllowDevices,
 			NoExec:            file.Mount.NoExec,
+			NoAccessTimes:     file.Mount.NoAccessTimes,
 			IsGateway:         file.Mount.Gateway,
 			EntryCache:        file.Mount.EntryCache,
 			KernelPermissions: file.Mount.KernelPermissions,

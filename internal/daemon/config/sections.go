@@ -54,6 +54,7 @@ type Mount struct {
 	KernelPermissions bool   `toml:"kernel_permissions,omitempty"`
 	AllowDevices      bool   `toml:"allow_devices,omitempty"`
 	NoExec            bool   `toml:"no_exec,omitempty"`
+	NoAccessTimes     bool   `toml:"no_atime,omitempty"`
 	TraceRequests     bool   `toml:"trace_requests,omitempty"`
 	// Gateway is fuse.Options.IsGateway.
 	Gateway bool `toml:"gateway,omitempty"`

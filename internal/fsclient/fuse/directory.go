@@ -83,6 +83,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 		if err := fs.startListing(ctx, n.inode, h); err != nil {
 			return fs.toStatus(err)
 		}
+		fs.recordRead(n, int(input.Flags))
 	}
 	entries, err := h.getEntries(input.Offset)
 	if err != nil {

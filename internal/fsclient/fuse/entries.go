@@ -61,6 +61,7 @@ func (fs *fileSystem) createInode(
 func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
 	ctx, n := fs.beginRequest(header)
 	defer ctx.finish()
+	fs.recordRead(n, syscall.O_RDONLY)
 	return n.inode.file.GetState().SymlinkTarget, fuse.OK
 }
 

@@ -270,6 +270,7 @@ func (fs *fileSystem) fillEntryWithAttributes(
 		out.SetAttrTimeout(getAttributeTimeout(attributes))
 	}
 	fillAttributes(attributes.Attributes, &out.Attr)
+	fs.fillAccessTime(attributes.Attributes, &out.Attr)
 	if linkCount != out.Nlink { // Without a timeout, stat asks again.
 		out.Nlink = linkCount
 		out.SetAttrTimeout(0)

@@ -42,8 +42,9 @@ func (fs *fileSystem) checkSelfMove(ctx context.Context, header *fuse.InHeader, 
 			if err != nil {
 				return err
 			}
-			// The atime distinguishes the inodes of different clusters, and no read or write changes it.
-			if ids.Inode(status.Ino) == state.GetInode() && status.Atim.Nano() == state.Attributes.AtimeNs {
+			// The times distinguish the inodes of different clusters. A read keeps the ctime, and a write the atime.
+			if ids.Inode(status.Ino) == state.GetInode() &&
+				(status.Atim.Nano() == state.Attributes.AtimeNs || status.Ctim.Nano() == state.Attributes.CtimeNs) {
 				fs.options.Logger.Warn("refused to delete the source of a move between two mounts", "inode", status.Ino)
 				return syscall.EBUSY
 			}
@@ -131,16 +132,17 @@ func statWithParent(
 	return parent, entry, err
 }
 
-// statWithParentAsCaller sets only the devices, inode numbers and atimes. It uses a child process, because
+// statWithParentAsCaller sets only the devices, inode numbers, atimes and ctimes. It uses a child process, because
 // a change of this process's credentials would close its /proc directory to the mount's helpers.
 func statWithParentAsCaller(caller *namespacepb.Caller, directory, name string) (parent, entry unix.Stat_t, _ error) {
-	child := exec.Command("/usr/bin/stat", "-c", "%d %i %.9X", directory, directory+name)
+	child := exec.Command("/usr/bin/stat", "-c", "%d %i %.9X %.9Z", directory, directory+name)
 	credential := &syscall.Credential{Uid: caller.Uid, Gid: caller.Gid, Groups: caller.Groups}
 	child.Env, child.Dir, child.SysProcAttr = []string{}, "/", &syscall.SysProcAttr{Credential: credential}
 	output, err := child.Output()
 	lines := strings.NewReader(string(output))
 	for _, status := range []*unix.Stat_t{&parent, &entry} {
-		_, scanErr := fmt.Fscanf(lines, "%d %d %d.%d\n", &status.Dev, &status.Ino, &status.Atim.Sec, &status.Atim.Nsec)
+		_, scanErr := fmt.Fscanf(lines, "%d %d %d.%d %d.%d\n", &status.Dev, &status.Ino,
+			&status.Atim.Sec, &status.Atim.Nsec, &status.Ctim.Sec, &status.Ctim.Nsec)
 		err = cmp.Or(err, scanErr)
 	}
 	return parent, entry, err

@@ -31,6 +31,9 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 		if h == nil || !h.DeferChanges(ctx, caller, changes) {
 			err = fs.changeAttributes(ctx, n.inode, caller, changes)
 		}
+		if err == nil && (changes.AtimeNs != nil || changes.AtimeNow) {
+			fs.client.AccessTimes.ForgetReads(n.inode.number)
+		}
 	}
 	if err != nil {
 		return fs.toStatus(err)

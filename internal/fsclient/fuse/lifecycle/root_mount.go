@@ -61,7 +61,7 @@ func mountAsRoot(options RootOptions, beneathFlag int) (device int, _ error) {
 	})
 }
 
-// mountNewDevice opens /dev/fuse and calls mount. The bits of flags have the same values for mount(2) and fsmount.
+// mountNewDevice opens /dev/fuse and calls mount. flags are those of mount(2).
 func mountNewDevice(options RootOptions, mount func(flags int, parameters []string) error) (device int, _ error) {
 	device, err := unix.Open(fuseDevice, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -77,6 +77,8 @@ func mountNewDevice(options RootOptions, mount func(flags int, parameters []stri
 			flags &^= unix.MS_NOSUID
 		case "dev":
 			flags &^= unix.MS_NODEV
+		case "noatime":
+			flags |= unix.MS_NOATIME
 		case "noexec":
 			flags |= unix.MS_NOEXEC
 		case "ro":
@@ -111,6 +113,9 @@ func mountBeneath(path string, flags int, parameters []string, beneathFlag int) 
 	}
 	if err := unix.FsconfigCreate(configuration); err != nil {
 		return err
+	}
+	if flags&unix.MS_NOATIME != 0 { // The other flags have the same values for fsmount.
+		flags = flags&^unix.MS_NOATIME | unix.MOUNT_ATTR_NOATIME
 	}
 	mount, err := unix.Fsmount(configuration, unix.FSMOUNT_CLOEXEC, flags)
 	if err != nil {
