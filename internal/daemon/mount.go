@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"os/signal"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/heapgoal"
@@ -39,6 +40,8 @@ func RunMount(ctx context.Context, file *config.File, isPathImmutable bool) erro
 	interrupts := make(chan os.Signal, 1)
 	signal.Notify(interrupts, os.Interrupt)
 	defer signal.Stop(interrupts)
+	// systemd repeats SIGTERM after its stop timeout, which must not end the process while files are open.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
 	heapgoal.Start()
 	ctxtime.WatchPauses()
 	markDescriptorsCloseOnExec()

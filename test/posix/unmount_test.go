@@ -34,6 +34,7 @@ func TestTerminatedMountExitsAfterLastCloseDespiteAnotherNamespace(t *testing.T)
 	waitUntil(t, "the mount has decided not to exit", func() bool {
 		return strings.Contains(loadFile(t, f.GetLogPath(f.getMountNode(0))), "waits until its open files are closed")
 	})
+	require.NoError(t, f.SignalNode(f.getMountNode(0), syscall.SIGTERM)) // systemd repeats it after its timeout.
 	successor := exec.Command(testcluster.BuildExecutable(t), "mount", "--config", f.GetAdminConfigPath(), f.Mounts[0])
 	require.NoError(t, successor.Start())
 	defer func() { require.NoError(t, errors.Join(successor.Process.Signal(syscall.SIGINT), successor.Wait())) }()
