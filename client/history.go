@@ -31,6 +31,8 @@ const (
 	RevisionDeleted RevisionStatus = "deleted"
 	// RevisionRenamed is the state that an inode had when a rename took it from the path.
 	RevisionRenamed RevisionStatus = "renamed"
+	// RevisionUnpublished has changes of a killed process that an outage kept from becoming the file's content.
+	RevisionUnpublished RevisionStatus = "unpublished"
 )
 
 // Revision is one state that a path has had.
@@ -261,8 +263,8 @@ func (c *Client) listOverwrittenRevisions(
 	}
 	end := unboundedPeriod.start
 	for _, version := range versions {
-		if version.Number >= last.node.state.Version.GetNumber() {
-			break
+		if version.Number >= last.node.state.Version.GetNumber() && !version.IsUnpublished {
+			continue
 		}
 		// The times of concurrent commits can be out of order.
 		replaced := namespacepb.Instant{TimeNs: version.ReplacedNs, IsBeforeUpgrade: version.IsBeforeUpgrade}
@@ -272,6 +274,9 @@ func (c *Client) listOverwrittenRevisions(
 		revision := Revision{
 			Status: RevisionOverwritten, EndTime: time.Unix(0, end.TimeNs), IsDiscarded: version.IsDiscarded,
 			node: last.node, entry: last.entry, end: end, version: version, isHidden: !c.isOwnerOrRoot(last.node.state),
+		}
+		if version.IsUnpublished {
+			revision.Status = RevisionUnpublished
 		}
 		revision.origin = getBestOrigin(entries, end.GetPrevious())
 		revision.setState(last.node.state)

@@ -103,7 +103,7 @@ func (t *treeRestore) chooseSource(ctx context.Context, path string) (treeNode, 
 		isCurrentFile := revision.Status == RevisionCurrent && !revision.Mode.IsDir()
 		switch {
 		case id != "" && revision.ID != id, id == "" && (isCurrentFile || revision.origin == originOtherName):
-		case t.isExcludedBySince(revision):
+		case t.isExcludedBySince(revision), id == "" && revision.Status == RevisionUnpublished:
 		case revision.isHidden:
 			isNewerHidden = true
 		case isNewerHidden:

@@ -50,6 +50,8 @@ type SaveOptions struct {
 	IsPresizing bool
 	// UnsavedTailBytes is the number of final bytes of an append that stay unsaved.
 	UnsavedTailBytes int64
+	// Deadline may be nil.
+	Deadline *CommitDeadline
 }
 
 // SaveResult is the result of a commit.
@@ -160,6 +162,8 @@ func (w *Writer) flushBuffers(ctx context.Context) error {
 // commitPlan is a flushed working copy in the form that commits need.
 type commitPlan struct {
 	reservationID uint64
+	// isHistoryOnly is set by SaveToHistory.
+	isHistoryOnly bool
 
 	base     *openVersion
 	options  SaveOptions
@@ -362,13 +366,16 @@ func (p *commitPlan) sendCommit(
 	if !p.isAppend && p.options.DescribesWriter {
 		commit.Save = p.save
 	}
+	if p.isHistoryOnly && !commit.Draft {
+		commit.Draft, commit.IsHistoryOnly = true, true
+	}
 	if !commit.Draft {
 		commit.Changes, commit.CtimeNs = p.options.Changes, p.options.ChangeTime
 		commit.IsMtimeTentative = p.options.IsMtimeTentative
 	}
 	for restampCount := 0; ; restampCount++ {
 		encode()
-		response, err := store.mutate(ctx, p.options.Session, &namespacepb.MutateRequest{
+		response, err := p.mutateBeforeDeadline(ctx, &namespacepb.MutateRequest{
 			Caller: p.options.Caller, Operation: &namespacepb.MutateRequest_Commit{Commit: commit},
 		})
 		if err == nil {

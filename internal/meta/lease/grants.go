@@ -17,7 +17,11 @@ import (
 func (l *Leader) Lookup(
 	reader namespace.Reader, request *namespacepb.LookupRequest,
 ) (*namespacepb.LookupResponse, error) {
+	lateResultCount := l.loggedCommits.lateResultCount.Load()
 	response, err := reader.Lookup(request)
+	if err == nil {
+		err = l.checkOverdueCommits(response.State, lateResultCount)
+	}
 	if request.Lease != nil && errors.Is(err, syscall.ENOENT) {
 		response, err = new(namespacepb.LookupResponse), nil
 	}
@@ -34,7 +38,11 @@ func (l *Leader) Lookup(
 func (l *Leader) GetInode(
 	reader namespace.Reader, request *namespacepb.GetInodeRequest,
 ) (*namespacepb.GetInodeResponse, error) {
+	lateResultCount := l.loggedCommits.lateResultCount.Load()
 	state, err := reader.IgnoreLastUnlink(request.IgnoresLastUnlink).GetInode(ids.Inode(request.Inode))
+	if err == nil {
+		err = l.checkOverdueCommits(state, lateResultCount)
+	}
 	if err != nil {
 		return nil, err
 	}

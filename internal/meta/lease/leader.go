@@ -53,6 +53,7 @@ type Leader struct {
 	inherited         inheritedLongLeases
 	activeHolderCount atomic.Int32
 	transfer          plannedTransfer
+	loggedCommits     loggedCommits
 }
 
 // NewLeader starts the wait for the leases of earlier terms. Call its RunMaintenance about once a second.
@@ -118,7 +119,7 @@ func (l *Leader) Propose(ctx context.Context, command *shardpb.Command) (*namesp
 		r.finish(false)
 		return nil, err
 	}
-	result, err := l.options.Propose(ctx, l.settleModifyTime(r, command))
+	result, err := l.logCommand(ctx, l.settleModifyTime(r, command))
 	r.finish(err != nil)
 	if err == nil && commit != nil {
 		err = l.announceGrowth(ctx, r.requester, result.Mutate.GetState())

@@ -200,7 +200,8 @@ func (r Reader) findOverwrittenVersion(
 	keys.start = r.makeVersionKey(ids.Inode(request.Inode), request.MinVersion)
 	err = scanRecords(r.database, keys, func(_ key, stored *shardpb.VersionRecord) error {
 		end := namespacepb.Instant{TimeNs: stored.ReplacedNs, IsBeforeUpgrade: !stored.IsReplacedAfterUpgrade}
-		if stored.ReplacedNs == 0 || !instant.Before(end) {
+		isSkipped := stored.IsUnpublished && stored.Number != request.MinVersion // No instant had that version.
+		if stored.ReplacedNs == 0 || !instant.Before(end) || isSkipped {
 			return nil
 		}
 		found = stored

@@ -88,6 +88,7 @@ func (r Reader) ListVersions(request *namespacepb.ListVersionsRequest) (*namespa
 		response.Versions = append(response.Versions, &namespacepb.RetainedVersion{
 			Number: version.Number, Size: version.Size, MtimeNs: version.MtimeNs, ReplacedNs: version.ReplacedNs,
 			IsDiscarded: version.IsDiscarded, IsBeforeUpgrade: !version.IsReplacedAfterUpgrade,
+			IsUnpublished: version.IsUnpublished,
 		})
 		return nil
 	})
