@@ -14,7 +14,6 @@ import (
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
-	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 const fileName = "file"
@@ -23,6 +22,7 @@ const fileName = "file"
 type fixture struct {
 	*testing.T
 	cluster    *testcluster.Cluster
+	observer   *client.Client
 	usesMounts bool
 	// directory is the path in the namespace.
 	directory string
@@ -33,7 +33,6 @@ func TestContract(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{MountCount: 2})
 	commonCases := []func(fixture){
 		testOverlappingWritersSaveWholeVersions,
-		testUnlockedWritersOnTwoMachinesDiscardASave,
 		testDisjointWritersMerge,
 		testRewritersThatSyncDoNotMerge,
 		testTruncationConflictsOnlyWithEarlierWrites,
@@ -47,13 +46,15 @@ func TestContract(t *testing.T) {
 		testLateSaveIsNewerThanItsReaders,
 		testWholeVersionsWithinOneProcess,
 	}
+	commonCases = append(commonCases, parallelWriterCases...)
+	observer := cluster.Connect(t)
 	suites := map[string][]func(fixture){"Mount": slices.Concat(mountCases, commonCases), "API": commonCases}
 	for name, cases := range suites {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for _, run := range cases {
 				_, caseName, _ := strings.Cut(runtime.FuncForPC(reflect.ValueOf(run).Pointer()).Name(), "contract.test")
-				fixture{T: t, cluster: cluster, usesMounts: name == "Mount"}.runCase(caseName, run)
+				fixture{T: t, cluster: cluster, observer: observer, usesMounts: name == "Mount"}.runCase(caseName, run)
 			}
 		})
 	}
@@ -83,31 +84,12 @@ func (f fixture) newActor(machineIndex int) actor {
 }
 
 func testOverlappingWritersSaveWholeVersions(f fixture) {
-	for _, other := range []actor{f.a, f.b} {
-		f.a.saveFile("....")
-		first := f.a.openFile(os.O_RDWR).writeAt(0, "11")
-		other.openFile(os.O_RDWR).writeAt(1, "22").closeFile()
-		require.Equal(f, ".22.", f.b.loadFile())
-		require.Equal(f, "11..", first.readAndClose())
-		require.Equal(f, "11..", f.b.loadFile())
-	}
-}
-
-func testUnlockedWritersOnTwoMachinesDiscardASave(f fixture) {
 	f.a.saveFile("....")
-	first := f.a.openFile(os.O_RDWR).writeAt(0, "1")
-	f.b.openFile(os.O_RDWR).writeAt(3, "2").closeFile()
-	first.closeFile()
-	require.Equal(f, "1...", f.b.loadFile())
-
-	revisions, err := f.cluster.Connect(f).History(f.Context(), f.directory+"/"+fileName)
-	require.NoError(f, err)
-	index := slices.IndexFunc(revisions, func(revision client.Revision) bool { return revision.IsDiscarded })
-	require.Equal(f, len(revisions)-2, index)
-	if f.usesMounts {
-		metrics := testcluster.ScrapeMetrics(f, f.cluster.ListNodes(localcluster.RoleMount)[0])
-		require.Regexp(f, `(?m)^vulcan_client_discarded_saves_total [1-9]`, metrics)
-	}
+	first := f.a.openFile(os.O_RDWR).writeAt(0, "11")
+	f.a.openFile(os.O_RDWR).writeAt(1, "22").closeFile()
+	require.Equal(f, ".22.", f.b.loadFile())
+	require.Equal(f, "11..", first.readAndClose())
+	require.Equal(f, "11..", f.b.loadFile())
 }
 
 func testDisjointWritersMerge(f fixture) {
@@ -191,8 +173,8 @@ func testLockedRangeDoesNotMergeIntoARewrite(f fixture) {
 	f.a.saveFile("....")
 	first := f.a.openFile(os.O_RDWR).lockRange(0, 1).writeAt(0, "1")
 	f.b.saveFile("rewritten")
-	first.closeFile()
-	require.Equal(f, "1...", f.b.loadFile())
+	first.requireFailedSave()
+	require.Equal(f, "rewritten", f.b.loadFile())
 }
 
 func testLockMovesAReader(f fixture) {

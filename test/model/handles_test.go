@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,6 +37,10 @@ type handle struct {
 	isDirty     bool
 	edits       edits
 	unsaved     unsavedChanges
+	// hasEmptiedFile is set by O_TRUNC, and by the truncation of a nonempty file to 0. wasNonempty describes the
+	// first base. savedRanges are the changed ranges of earlier saves.
+	hasEmptiedFile, wasNonempty bool
+	savedRanges                 []edit
 }
 
 func (h *handle) isAppending() bool { return h.flags&os.O_APPEND != 0 }
@@ -43,27 +48,42 @@ func (h *handle) isAppending() bool { return h.flags&os.O_APPEND != 0 }
 func (h *handle) beginAccess() {
 	if h.isFollowing {
 		h.moveToNewestVersion()
-		h.isFollowing = false
+		h.isFollowing, h.wasNonempty = false, len(h.contents) > 0
 	}
 }
 
-func (r *modelRun) saveContents(h *handle) {
+// saveContents returns the errors that the save may give.
+func (r *modelRun) saveContents(h *handle) errnos {
 	switch file := h.node; {
 	case h.isAppending() && len(h.contents) > 0:
 		appended := edit{len(file.contents), len(file.contents) + len(h.contents), len(r.steps)}
-		file.saves = append(file.saves, save{edits: edits{writes: []edit{appended}}, owner: h.owner, isAppend: true})
+		file.saves = append(file.saves,
+			save{edits: edits{writes: []edit{appended}}, owner: h.owner, isAppend: true, isFill: true})
 		file.contents, h.contents = slices.Concat(file.contents, h.contents), nil
 	case h.isDirty:
-		saved := save{edits: h.edits, owner: h.owner}
-		if h.mergeMissedSaves() {
+		saved := save{edits: h.edits, owner: h.owner, isFill: h.isFill(), isOnlyExtension: h.isOnlyExtension()}
+		changed, missedCount := h.listChangedRanges(), len(file.saves)-h.unsaved.saveCount
+		switch {
+		case missedCount == 0:
+		case h.mergeMissedSaves():
 			r.mergeCount++
-		} else {
-			saved.undoneCount = len(file.saves) - h.unsaved.saveCount
+		case h.mergeFill():
+			r.fillMergeCount++
+		case h.mayReplaceNewest():
+			saved.undoneCount, saved.isFill, saved.isOnlyExtension = missedCount, false, false
+		default:
+			r.conflictCount++
+			return errnos{syscall.EIO}
+		}
+		saved.isFill = saved.isFill || len(file.contents) == 0 && h.unsaved.keptSize == 0 && len(changed) == 0
+		if h.wasNonempty {
+			h.savedRanges = append(h.savedRanges, changed...)
 		}
 		file.contents, file.saves = h.contents, append(file.saves, saved)
 		h.moveToNewestVersion()
 	}
 	h.isDirty = false
+	return nil
 }
 
 func (r *modelRun) openHandle() {
@@ -96,6 +116,7 @@ func (r *modelRun) openPath(path string, flags int, permissions os.FileMode) {
 	case h.flags == os.O_RDONLY:
 		h.contents = h.node.contents
 	case h.flags&os.O_TRUNC != 0:
+		h.hasEmptiedFile = true
 		if h.moveToNewestVersion(); !isCreated {
 			h.truncateContents(0, len(r.steps))
 		}
@@ -188,16 +209,20 @@ func (r *modelRun) checkHandleRange(h *handle, offset, length int) {
 func (r *modelRun) syncHandle() {
 	if h := r.chooseHandle(func(h *handle) bool { return h.flags != os.O_RDONLY }); h != nil {
 		r.recordStep("sync")
-		require.NoError(r, h.file.Sync())
-		r.saveContents(h)
+		if expected := r.saveContents(h); !r.checkResult(h.file.Sync(), expected) {
+			r.removeHandle(h, expected)
+		}
 	}
 }
 
 func (r *modelRun) closeHandle() {
 	if h := r.chooseHandle(func(*handle) bool { return true }); h != nil {
 		r.recordStep("close")
-		require.NoError(r, h.file.Close())
-		r.saveContents(h)
-		r.handles = slices.DeleteFunc(r.handles, func(other *handle) bool { return other == h })
+		r.removeHandle(h, r.saveContents(h))
 	}
+}
+
+func (r *modelRun) removeHandle(h *handle, expected errnos) {
+	r.checkResult(h.file.Close(), expected)
+	r.handles = slices.DeleteFunc(r.handles, func(other *handle) bool { return other == h })
 }

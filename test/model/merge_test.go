@@ -25,6 +25,8 @@ type save struct {
 	edits
 	owner    *client.Client
 	isAppend bool
+	// isFill and isOnlyExtension relate the version to its predecessor.
+	isFill, isOnlyExtension bool
 	// undoneCount is the number of directly preceding saves that this one has replaced.
 	undoneCount int
 }
@@ -35,6 +37,8 @@ type unsavedChanges struct {
 	saveCount, baseSize, keptSize int
 	writes                        []edit
 	hasTruncation                 bool
+	// truncatedSize is the size of the last truncation that did not extend the file.
+	truncatedSize int
 }
 
 func (e edits) undoesWritesOf(other edits) bool {
@@ -67,6 +71,13 @@ func (h *handle) truncateContents(size, sequence int) {
 	if size < len(h.contents) || size == 0 || size == len(h.contents) && size < len(h.node.contents) {
 		h.edits.truncations = append(h.edits.truncations, edit{start: size, sequence: sequence})
 		h.unsaved.hasTruncation = true
+	}
+	if size <= len(h.contents) {
+		h.unsaved.truncatedSize = size
+		h.hasEmptiedFile = h.hasEmptiedFile || size == 0 && len(h.contents) > 0
+	}
+	for index, saved := range h.savedRanges {
+		h.savedRanges[index].end = min(saved.end, size)
 	}
 	for index, written := range h.unsaved.writes {
 		h.unsaved.writes[index].end = min(written.end, size)
@@ -111,9 +122,10 @@ func (h *handle) mergeMissedSaves() bool {
 }
 
 // Merges are rare among the operations on a whole tree, so this test keeps all handles on one file.
+// It runs four times as many seeds.
 func TestWritersOfOneFileMatchModel(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+4**seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			r := newRun(t, cluster, seed)
@@ -132,8 +144,10 @@ func TestWritersOfOneFileMatchModel(t *testing.T) {
 				r.closeHandle()
 			}
 			r.checkTree(r.rootPath, r.root)
-			t.Logf("%d saves were merged", r.mergeCount)
+			t.Logf("mergeCount %d, fillMergeCount %d, conflictCount %d",
+				r.mergeCount, r.fillMergeCount, r.conflictCount)
 			require.Positive(t, r.mergeCount)
+			require.Positive(t, r.conflictCount)
 		})
 	}
 }

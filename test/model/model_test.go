@@ -41,11 +41,15 @@ const (
 	reportedStepCount = 30
 )
 
-func TestRandomOperationsMatchModel(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Configure: func(_ localcluster.Node, file *config.File) {
+func startClusterWithoutRetention(t *testing.T) *testcluster.Cluster {
+	return testcluster.Start(t, testcluster.Options{Configure: func(_ localcluster.Node, file *config.File) {
 		file.Meta.GCInterval.Duration = 500 * time.Millisecond
 		file.Meta.Retention = &config.Duration{}
 	}})
+}
+
+func TestRandomOperationsMatchModel(t *testing.T) {
+	cluster := startClusterWithoutRetention(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -87,6 +91,8 @@ type modelRun struct {
 	steps                 []string
 	crossShardRenameCount int
 	mergeCount            int
+	// fillMergeCount counts the saves that the shard has merged, and conflictCount those that it has refused.
+	fillMergeCount, conflictCount int
 }
 
 func newRun(t *testing.T, cluster *testcluster.Cluster, seed uint64) *modelRun {

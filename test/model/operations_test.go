@@ -99,6 +99,9 @@ func (r *modelRun) chooseSize() int {
 func (r *modelRun) generateBytes() []byte {
 	data := make([]byte, r.chooseSize())
 	_, _ = r.bytes.Read(data) // ChaCha8 never fails.
+	for index, value := range data {
+		data[index] = max(value, 1) // The model takes a zero for a hole.
+	}
 	return data
 }
 
@@ -195,8 +198,10 @@ func (r *modelRun) truncatePath() {
 	r.recordStep("truncate %q to %d", path, size)
 	file, expected := r.tree.resolveFile(path)
 	if r.checkResult(r.client.Truncate(r.ctx, path, int64(size)), expected) {
-		file.contents, file.saves = resizeBytes(file.contents, size), append(file.saves,
-			save{edits: edits{truncations: []edit{{start: size, sequence: len(r.steps)}}}, owner: r.client})
+		file.contents, file.saves = resizeBytes(file.contents, size), append(file.saves, save{
+			edits: edits{truncations: []edit{{start: size, sequence: len(r.steps)}}}, owner: r.client,
+			isFill: size >= len(file.contents),
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package model
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,10 +26,10 @@ func TestSaveOfAnotherClientPreventsAMerge(t *testing.T) {
 	first, second := openAndWrite("A", 0), openAndWrite("B", 2)
 	require.NoError(t, first.Close())
 	require.NoError(t, remote.WriteFile(t.Context(), "/file", []byte("XXX"), 0o644))
-	require.NoError(t, second.Close())
+	require.ErrorIs(t, second.Close(), syscall.EIO)
 	actual, err := remote.ReadFile(t.Context(), "/file")
 	require.NoError(t, err)
-	require.Equal(t, "..B", string(actual))
+	require.Equal(t, "XXX", string(actual))
 
 	for range 30 {
 		require.NoError(t, local.WriteFile(t.Context(), "/file", []byte("..."), 0o644))
@@ -40,10 +41,12 @@ func TestSaveOfAnotherClientPreventsAMerge(t *testing.T) {
 		require.NoError(t, err)
 		closeResult := make(chan error, 1)
 		go func() { closeResult <- concurrent.Close() }()
-		require.NoError(t, second.Close())
+		if err := second.Close(); err != nil {
+			require.ErrorIs(t, err, syscall.EIO)
+		}
 		require.NoError(t, <-closeResult)
 		actual, err = remote.ReadFile(t.Context(), "/file")
 		require.NoError(t, err)
-		require.Contains(t, []string{"..B", "XXX"}, string(actual))
+		require.Equal(t, "XXX", string(actual))
 	}
 }

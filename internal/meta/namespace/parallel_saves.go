@@ -50,7 +50,8 @@ func (e *execution) canMergeFill(newest *shardpb.VersionRecord, commit *namespac
 		return false
 	default:
 		// A client decides between its own writers, whose ranges since their opens it knows.
-		return parent == newest.GetNumber() || getFillOrigin(newest) <= parent && parent < e.getLastForeignVersion(newest)
+		return parent == newest.GetNumber() ||
+			getFillOrigin(newest) <= parent && parent < e.getLastForeignVersion(newest)
 	}
 }
 

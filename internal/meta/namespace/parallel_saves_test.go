@@ -138,7 +138,9 @@ func TestFillsOfManySessionsMergeWithoutHistory(t *testing.T) {
 }
 
 func TestDraftMergesOnlyWithDisjointFills(t *testing.T) {
-	for laterOffset, expected := range map[uint64]error{2: nil, 3: syscall.EAGAIN, 4: syscall.EBUSY, 0: syscall.EAGAIN} {
+	for laterOffset, expected := range map[uint64]error{
+		2: nil, 3: syscall.EAGAIN, 4: syscall.EBUSY, 0: syscall.EAGAIN,
+	} {
 		f := newFile(t)
 		base := f.saveSparseBase()
 		parent := f.newMount().commit(f.newUpdate(base, 5, "p"))
