@@ -21,10 +21,8 @@ func TestCallFromAnotherClusterIsRefused(t *testing.T) {
 	require.NoError(t, f.callEcho(member))
 }
 
-func TestBoundEndpointsSpeakTheUntaggedProtocol(t *testing.T) {
+func TestProtocolWithoutClusterTagsIsRefused(t *testing.T) {
 	f := newFixture(t)
-	f.server.BindCluster("first")
-	f.client.BindCluster("first")
-	f.client.tlsConfig.NextProtos = []string{untaggedProtocolName}
-	require.NoError(t, f.callEcho(f.client))
+	f.client.tlsConfig.NextProtos = []string{"vulcan/1"}
+	require.ErrorContains(t, f.callEcho(f.client), "no application protocol")
 }

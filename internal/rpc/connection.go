@@ -28,8 +28,6 @@ type connection struct {
 	tls    *tls.Conn
 	peer   pki.Principal
 	clock  *hlc.Clock
-	// headerBytes depends on the negotiated protocol.
-	headerBytes int
 
 	// callCount is the number of calls in flight.
 	callCount atomic.Int32
@@ -66,12 +64,7 @@ func newConnection(
 	}
 	c.socket.isHandshaking = false
 	state := c.tls.ConnectionState()
-	switch state.NegotiatedProtocol {
-	case protocolName:
-		c.headerBytes = headerBytes
-	case untaggedProtocolName:
-		c.headerBytes = untaggedHeaderBytes
-	default:
+	if state.NegotiatedProtocol != protocolName {
 		return nil, fmt.Errorf("peer negotiated protocol %q, expected %q", state.NegotiatedProtocol, protocolName)
 	}
 	if c.peer, err = pki.GetPrincipal(state.PeerCertificates[0]); err != nil {
@@ -91,11 +84,11 @@ func (c *connection) writeFrame(ctx context.Context, h header, message Message, 
 		return err
 	}
 	h.messageBytes, h.payloadBytes, h.clock = uint32(messageBytes), uint32(len(payload)), c.clock.Latest()
-	buffer := bufpool.Get(c.headerBytes + messageBytes)
+	buffer := bufpool.Get(headerBytes + messageBytes)
 	defer bufpool.Put(buffer)
-	h.encode(buffer[:c.headerBytes])
+	h.encode(buffer[:headerBytes])
 	if message != nil {
-		if _, err := message.MarshalToSizedBufferVT(buffer[c.headerBytes:]); err != nil {
+		if _, err := message.MarshalToSizedBufferVT(buffer[headerBytes:]); err != nil {
 			return fmt.Errorf("encode message: %w", err)
 		}
 	}
@@ -131,7 +124,7 @@ func (c *connection) writeAndUnlock(encoded, payload []byte) error {
 
 func (c *connection) readHeader() (header, error) {
 	c.socket.expectsBulk = c.isBusy()
-	if _, err := io.ReadFull(c.tls, c.headerBuffer[:c.headerBytes]); err != nil {
+	if _, err := io.ReadFull(c.tls, c.headerBuffer[:]); err != nil {
 		return header{}, err
 	}
 	h, err := decodeHeader(&c.headerBuffer)

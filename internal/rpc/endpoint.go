@@ -26,12 +26,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
-// The versions of the wire format, negotiated by ALPN. Release 0.3.0 has only the
-// first, whose frames lack the cluster tag.
-const (
-	protocolName         = "vulcan/2"
-	untaggedProtocolName = "vulcan/1"
-)
+// protocolName is the version of the wire format, negotiated by ALPN.
+const protocolName = "vulcan/2"
 
 // Endpoint is the network identity of one process.
 type Endpoint struct {
@@ -66,7 +62,7 @@ type Endpoint struct {
 // NewEndpoint returns an endpoint that has no connection or listener yet.
 func NewEndpoint(identity *pki.Identity) *Endpoint {
 	e := &Endpoint{Identity: identity, Clock: new(hlc.Clock), tlsConfig: identity.NewTLSConfig()}
-	e.tlsConfig.NextProtos = []string{protocolName, untaggedProtocolName}
+	e.tlsConfig.NextProtos = []string{protocolName}
 	e.tlsConfig.Time = func() time.Time { return identity.GetVerificationTime(e.Clock.GetTime()) }
 	e.tlsConfig.DynamicRecordSizingDisabled = true
 	e.revokedNames.Store(&map[string]bool{})

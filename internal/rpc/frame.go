@@ -14,8 +14,6 @@ const (
 	MaxPayloadBytes = 8 << 20
 
 	headerBytes = 40
-	// untaggedHeaderBytes is the size of a header in untaggedProtocolName.
-	untaggedHeaderBytes = 32
 )
 
 type frameKind uint16
@@ -54,9 +52,7 @@ func (h *header) encode(buffer []byte) {
 	binary.LittleEndian.PutUint32(buffer[12:], h.timeoutMilliseconds)
 	binary.LittleEndian.PutUint64(buffer[16:], h.callID)
 	binary.LittleEndian.PutUint64(buffer[24:], uint64(h.clock))
-	if len(buffer) >= headerBytes {
-		binary.LittleEndian.PutUint64(buffer[32:], h.clusterTag)
-	}
+	binary.LittleEndian.PutUint64(buffer[32:], h.clusterTag)
 }
 
 func decodeHeader(buffer *[headerBytes]byte) (header, error) {

@@ -15,9 +15,17 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 )
+
+// The response of fakeMethod has the index of its replica in Epoch.
+type (
+	fakeRequest  = namespacepb.AdvanceEpochRequest
+	fakeResponse = namespacepb.AdvanceEpochResponse
+)
+
+var fakeMethod = rpc.NewMethod[fakeRequest, fakeResponse](300, "test.Fake", pki.RoleClient)
 
 // behavior is how a fake replica answers. addresses lists all replicas.
 type behavior func(ctx context.Context, addresses []string) error
@@ -49,10 +57,10 @@ func startFakeGroup(t *testing.T, options Options, behaviors ...behavior) *fakeG
 		endpoints[index], group.addresses[index] = network.NewEndpoint(pki.RoleMeta)
 	}
 	for index, behave := range behaviors {
-		leasepb.Renew.Handle(endpoints[index].Server,
-			func(ctx context.Context, _ *leasepb.RenewRequest) (*leasepb.RenewResponse, error) {
+		fakeMethod.Handle(endpoints[index].Server,
+			func(ctx context.Context, _ *fakeRequest) (*fakeResponse, error) {
 				group.callCounts[index].Add(1)
-				return &leasepb.RenewResponse{Holder: uint64(index)}, behave(ctx, group.addresses)
+				return &fakeResponse{Epoch: uint64(index)}, behave(ctx, group.addresses)
 			})
 	}
 	options.Pool = network.NewIdleEndpoint(pki.Principal{Name: "client", Role: pki.RoleClient}).Pool
@@ -65,8 +73,8 @@ func startFakeGroup(t *testing.T, options Options, behaviors ...behavior) *fakeG
 
 // callLeader returns the index of the replica that answered.
 func (g *fakeGroup) callLeader(ctx context.Context) (int, error) {
-	response, err := Call(ctx, g.router, 1, leasepb.Renew, &leasepb.RenewRequest{})
-	return int(response.GetHolder()), err
+	response, err := Call(ctx, g.router, 1, fakeMethod, &fakeRequest{})
+	return int(response.GetEpoch()), err
 }
 
 func (g *fakeGroup) requireLeader(t *testing.T, expected int) {

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
 // startGroupWithImpairedReplica returns a group whose first replica is impaired.
@@ -26,6 +24,6 @@ func TestCallsDoNotStartAtAnImpairedNode(t *testing.T) {
 func TestCallsReachAnImpairedNodeThatStillLeads(t *testing.T) {
 	group := startGroupWithImpairedReplica(t, answerAsLeader, redirectTo(0), redirectTo(0))
 	group.requireLeader(t, 0)
-	_, err := CallAnyVoter(t.Context(), group.router, 1, leasepb.Renew, &leasepb.RenewRequest{})
+	_, err := CallAnyVoter(t.Context(), group.router, 1, fakeMethod, &fakeRequest{})
 	require.NoError(t, err)
 }

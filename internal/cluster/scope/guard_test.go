@@ -14,7 +14,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
@@ -88,7 +87,7 @@ func TestReadsAreLimitedToTheScope(t *testing.T) {
 func TestUnlistedRequestsAndOtherSessionsAreRefused(t *testing.T) {
 	for _, request := range []rpc.Message{
 		&namespacepb.ScanInodesRequest{}, &controlpb.CloseSessionRequest{SessionId: 2},
-		&controlpb.RenewSessionRequest{SessionId: 2}, &leasepb.RenewRequest{Session: 2},
+		&controlpb.RenewSessionRequest{SessionId: 2},
 		&namespacepb.MutateRequest{
 			Id: &namespacepb.MutationID{Session: 2}, Operation: &namespacepb.MutateRequest_Cancel{},
 		},
@@ -146,7 +145,6 @@ func TestProjectScopeGetsNoLeaseOnDirectoryContents(t *testing.T) {
 func TestCallsThatPassOutsideTheScopeHaveNoUnreviewedFields(t *testing.T) {
 	for message, expectedCount := range map[proto.Message]int{
 		&namespacepb.LookupResponse{}: 6, &namespacepb.GetInodeResponse{}: 4, &namespacepb.GetInodesResponse{}: 1,
-		&leasepb.RenewResponse{}: 5, &leasepb.Grant{}: 5,
 	} {
 		require.Equal(t, expectedCount, message.ProtoReflect().Descriptor().Fields().Len(), "%T", message)
 	}

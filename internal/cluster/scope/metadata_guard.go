@@ -57,7 +57,7 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 		*controlpb.GetUsageRequest, *controlpb.GetStatusRequest, *controlpb.ReportClockRequest,
 		*controlpb.ProbeLinkRequest, *controlpb.ReportLinksRequest, *leasepb.ExtendBatchRequest,
 		*multiraftpb.GetTermRequest,
-		*namespacepb.GetUsageRequest, *leasepb.ReleaseRequest, *leasepb.ExtendRequest, *leasepb.PollRecallsRequest:
+		*namespacepb.GetUsageRequest, *leasepb.ExtendRequest, *leasepb.PollRecallsRequest:
 		return nil
 	case *namespacepb.LookupRequest, *namespacepb.GetInodeRequest, *namespacepb.GetInodesRequest,
 		*namespacepb.GetPartitionLayoutRequest:
@@ -67,8 +67,6 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 		return g.checkSessionUnlessEnded(ctx, caller, request.SessionId)
 	case *controlpb.CloseSessionRequest:
 		return g.checkSessionUnlessEnded(ctx, caller, request.SessionId)
-	case *leasepb.RenewRequest:
-		return g.checkSessionUnlessEnded(ctx, caller, request.Session)
 	case *namespacepb.ReadDirectoryRequest:
 		return g.checkDirectory(ctx, caller, request.Directory)
 	case *namespacepb.ReadChangesRequest:

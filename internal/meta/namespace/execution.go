@@ -113,7 +113,6 @@ func (e *execution) execute(command *shardpb.Command) error {
 		e.result.HasSetLongLeases = true
 		return e.updateShard(func(shard *shardpb.ShardRecord) { shard.LongLeases = action.SetLongLeases })
 	case *shardpb.Command_SetLeases:
-		e.result.SetLeases = action.SetLeases
 		return e.updateShard(func(shard *shardpb.ShardRecord) {
 			shard.SharedKeyHashes, shard.LeaseDurationNs = action.SetLeases.SharedKeyHashes,
 				action.SetLeases.LeaseDurationNs

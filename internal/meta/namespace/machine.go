@@ -113,8 +113,6 @@ type Result struct {
 	ResumeKey []byte
 	// HasKeptLocks means that an EndSessions command with KeepsLocks met a lock.
 	HasKeptLocks bool
-	// SetLeases is the command, if it is one.
-	SetLeases *shardpb.SetLeases
 	// HasSetLongLeases means that the command replaced ShardRecord.LongLeases.
 	HasSetLongLeases bool
 	// Placements has the steps that gave a name a new target, or placed the intent to.

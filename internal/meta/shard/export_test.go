@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"context"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -21,4 +23,13 @@ func (s *Service) LookupAfterDelay(ctx context.Context, request *namespacepb.Loo
 		return reader.Lookup(request)
 	}).serve(ctx, l, request)
 	return err
+}
+
+// GetLoggedLeaseDuration returns 0 if this node has no replica of group.
+func (s *Service) GetLoggedLeaseDuration(group ids.GroupID) time.Duration {
+	r, err := s.getReplica(group)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(r.GetShardRecord().GetLeaseDurationNs())
 }

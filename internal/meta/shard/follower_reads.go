@@ -8,17 +8,13 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
-	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// followerRead reads from a follower's state. needsLeader means that the client
-// requests a lease on the result, and the leader must grant it or count the reader.
-type followerRead[Request, Response any] func(
-	r *replica, request *Request,
-) (response *Response, needsLeader bool, err error)
+// followerRead reads from a follower's state.
+type followerRead[Request, Response any] func(r *replica, request *Request) (*Response, error)
 
 // registerVoterRead is register for a read that a follower serves too, if the
 // request allows that.
@@ -62,43 +58,29 @@ func readOnFollower[Request, Response any](
 	if r.GetShardRecord() == nil || r.checkRecovered(term) != nil {
 		return nil, true, nil
 	}
-	response, needsLeader, err = read(r, request)
+	response, err = read(r, request)
 	if status := r.group.GetStatus(); !status.HasReplica || status.Term != term {
 		return nil, false, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call",
 			term, r.group.GetID())
 	}
-	needsLeader = needsLeader || namespace.IsIntentError(err) || fserr.Is(err, fserr.Corrupt)
+	needsLeader = namespace.IsIntentError(err) || fserr.Is(err, fserr.Corrupt)
 	return response, needsLeader, convertTableDamage(err)
 }
 
-func (r *replica) lookupOnFollower(
-	request *namespacepb.LookupRequest,
-) (_ *namespacepb.LookupResponse, needsLeader bool, _ error) {
+func (r *replica) lookupOnFollower(request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
 	response, err := r.NewReader(r.group.GetDB()).Lookup(request)
 	r.grantGrowth(response.GetState())
-	if err != nil || request.Options.Session == 0 || !response.Entry.IsDirectory() {
-		return response, false, err
-	}
-	response.Hints, needsLeader = r.checkSharedLease(legacylease.EntryKey(ids.Inode(request.Directory), request.Name))
-	return response, needsLeader, nil
+	return response, err
 }
 
-func (r *replica) getInodeOnFollower(
-	request *namespacepb.GetInodeRequest,
-) (_ *namespacepb.GetInodeResponse, needsLeader bool, _ error) {
+func (r *replica) getInodeOnFollower(request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, error) {
 	state, err := r.NewReader(r.group.GetDB()).GetInode(ids.Inode(request.Inode))
 	r.grantGrowth(state)
-	response := &namespacepb.GetInodeResponse{State: state}
-	if err != nil || request.Options.Session == 0 || !state.Attributes.IsDirectory() {
-		return response, false, err
-	}
-	response.Hints, needsLeader = r.checkSharedLease(legacylease.AttributesKey(ids.Inode(request.Inode)))
-	return response, needsLeader, nil
+	return &namespacepb.GetInodeResponse{State: state}, err
 }
 
 func (r *replica) readDirectoryOnFollower(
 	request *namespacepb.ReadDirectoryRequest,
-) (*namespacepb.ReadDirectoryResponse, bool, error) {
-	response, err := r.NewReader(r.group.GetDB()).ReadDirectory(request)
-	return response, false, err
+) (*namespacepb.ReadDirectoryResponse, error) {
+	return r.NewReader(r.group.GetDB()).ReadDirectory(request)
 }

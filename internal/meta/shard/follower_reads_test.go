@@ -9,14 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -77,26 +75,6 @@ func TestFollowerAnswersOnlyWithMajorityAndPermission(t *testing.T) {
 	_, err = c.lookupOnNode(ctx, followerIndex, request)
 	require.Error(t, err)
 	require.Error(t, ctx.Err(), "the follower gave the definite error %v", err)
-}
-
-func TestFollowerGetsLeaseFromLeader(t *testing.T) {
-	c := startCluster(t, shard.PlacementLocal, time.Minute)
-	c.create(root, "directory", syscall.S_IFDIR)
-	renewed, err := callShard(c, root, leasepb.Renew, &leasepb.RenewRequest{Group: uint32(getGroup(root))})
-	require.NoError(t, err)
-	var lookups errgroup.Group
-	for index := range nodeCount {
-		lookups.Go(func() error {
-			request := newFollowerLookup(root, "directory")
-			request.LeaseHolder, request.Options.Session = renewed.Holder, 1
-			response, err := c.lookupOnNode(t.Context(), index, request)
-			if err == nil && !response.EntryLeased {
-				return fmt.Errorf("node %d returned no lease", index)
-			}
-			return err
-		})
-	}
-	require.NoError(t, lookups.Wait())
 }
 
 // A read that overlaps the installation of a snapshot can get an entry from the old

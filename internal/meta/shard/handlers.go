@@ -138,10 +138,6 @@ func (s *Service) registerClientMethods() {
 	registerHandler(s, "extend_leases", leasepb.Extend,
 		routeByGroup((*leasepb.ExtendRequest).GetGroup), (*leader).extendLeases)
 	leasepb.PollRecalls.Handle(s.options.Endpoint.Server, s.pollRecalls)
-	registerHandler(s, "renew_leases", leasepb.Renew, routeByGroup((*leasepb.RenewRequest).GetGroup),
-		(*leader).renewLeases)
-	registerHandler(s, "release_leases", leasepb.Release, routeByGroup((*leasepb.ReleaseRequest).GetGroup),
-		(*leader).releaseLeases)
 }
 
 func getFirstInode(request *namespacepb.GetInodesRequest) uint64 {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
-	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -30,16 +29,9 @@ func (l *leader) countRead() *namespacepb.ReadHints {
 	rate := &l.readRate
 	if rate.readCount.Add(1)%rateSampleReads == 0 {
 		start := rate.sampleStart.Swap(new(time.Now()))
-		hasManyClients := l.Leases.CountActiveHolders() >= lease.ManyHolders || l.legacyLeases.HasManyClients()
+		hasManyClients := l.Leases.CountActiveHolders() >= lease.ManyHolders
 		rate.isHigh.Store(start != nil && time.Since(*start) < busySampleTime)
 		rate.isBusy.Store(rate.isHigh.Load() && hasManyClients)
 	}
 	return &namespacepb.ReadHints{IsLeaderBusy: rate.isBusy.Load(), SharesConfirmations: rate.isHigh.Load()}
-}
-
-// checkSharedLease returns a follower's hints for a client that requests a lease on
-// key. Only the leader can grant one that it has not logged as shared.
-func (r *replica) checkSharedLease(key legacylease.Key) (hints *namespacepb.ReadHints, needsLeader bool) {
-	isShared := legacylease.IsKeyLogged(r.GetShardRecord().GetSharedKeyHashes(), key)
-	return &namespacepb.ReadHints{IsShared: isShared}, !isShared
 }

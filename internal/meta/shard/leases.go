@@ -3,34 +3,38 @@ package shard
 import (
 	"context"
 	"sync"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
-	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
-// Load implements multiraft.StateMachine.
-func (r *replica) Load(reader pebble.Reader) error {
-	r.leaseExpiries.Store(nil)
-	return r.Replica.Load(reader)
+// logLeaseDuration raises the logged lease duration to this node's, so that the next leader waits long enough (N5).
+func (l *leader) logLeaseDuration(ctx context.Context) error {
+	if l.GetShardRecord().GetLeaseDurationNs() >= int64(l.service.options.LeaseDuration) {
+		return nil
+	}
+	return l.logOwnLeaseDuration(ctx)
 }
 
-// Apply implements multiraft.StateMachine.
-func (r *replica) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, error) {
-	result, err := r.Replica.Apply(batch, index, encoded)
-	if err != nil {
-		return nil, err
+// lowerLeaseDuration replaces a longer logged duration once the leases of earlier leaders have expired.
+func (l *leader) lowerLeaseDuration(ctx context.Context) {
+	logged := time.Duration(l.GetShardRecord().GetLeaseDurationNs())
+	if logged > l.service.options.LeaseDuration && ctxtime.Sleep(ctx, logged) {
+		_ = l.logOwnLeaseDuration(ctx) // After a failure, the next leader waits longer and then does the same.
 	}
-	if setLeases := result.(*namespace.Result).SetLeases; setLeases != nil {
-		r.leaseExpiries.Store(newLeaseExpiries(setLeases))
-	}
-	return result, nil
+}
+
+func (l *leader) logOwnLeaseDuration(ctx context.Context) error {
+	setLeases := &shardpb.SetLeases{LeaseDurationNs: int64(l.service.options.LeaseDuration)}
+	_, err := l.Execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetLeases{SetLeases: setLeases}})
+	return err
 }
 
 func (s *Service) getLeasePolicy() lease.Options {

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"context"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +17,17 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
+
+func newLeasedLookup(name string) *namespacepb.LookupRequest {
+	return &namespacepb.LookupRequest{Directory: root, Name: []byte(name), Lease: &namespacepb.LeaseRequest{Holder: 1}}
+}
+
+// grantsName reports whether response leases name as present.
+func grantsName(response *namespacepb.LookupResponse, name string) bool {
+	return slices.ContainsFunc(response.GetLease().GetGrants(), func(grant *namespacepb.LeaseGrant) bool {
+		return string(grant.Key.Name) == name && grant.Entry != nil
+	})
+}
 
 // acquireLongLease returns the expiry of a long lease on file, whose holder acknowledges no recall.
 func (c *cluster) acquireLongLease(file uint64) (expiry time.Time) {

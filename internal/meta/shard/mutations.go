@@ -2,14 +2,11 @@ package shard
 
 import (
 	"context"
-	"errors"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
-	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
-	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -31,19 +28,6 @@ func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 	if err := namespace.ValidateMutation(request); err != nil {
 		return nil, err
 	}
-	if request.GetRename() != nil {
-		// Most renames move files, and must not wait out the leases of a failed leader.
-		if response, err := l.Driver.RenameFiles(ctx, request); !errors.Is(err, txn.ErrAffectsDirectory) {
-			return response, err
-		}
-	}
-	if keys := l.listRevokedKeys(request); len(keys) > 0 {
-		release, err := l.legacyLeases.Revoke(ctx, l.term, ids.SessionID(request.Id.Session), keys...)
-		if err != nil {
-			return nil, err
-		}
-		defer release()
-	}
 	response, err := l.Driver.Mutate(ctx, request, l.chooseDirectorySlot(request.GetCreate()))
 	if err == nil {
 		l.settleMutation(request, response)
@@ -54,50 +38,9 @@ func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 	return response, err
 }
 
-// listRevokedKeys returns the legacy leases of this shard that a mutation may make stale.
-func (l *leader) listRevokedKeys(request *namespacepb.MutateRequest) []legacylease.Key {
-	switch operation := request.Operation.(type) {
-	case *namespacepb.MutateRequest_Rename:
-		rename := operation.Rename
-		keys := []legacylease.Key{legacylease.EntryKey(ids.Inode(rename.DestinationDirectory), rename.DestinationName)}
-		if source := ids.Inode(rename.SourceDirectory); l.GetShardRecord().OwnsSlot(source.Slot()) {
-			keys = append(keys, legacylease.EntryKey(source, rename.SourceName))
-		}
-		return keys
-	case *namespacepb.MutateRequest_Remove:
-		if remove := operation.Remove; remove.IsDirectory {
-			return []legacylease.Key{legacylease.EntryKey(ids.Inode(remove.Directory), remove.Name)}
-		}
-	case *namespacepb.MutateRequest_SetAttributes:
-		inode, changes := ids.Inode(operation.SetAttributes.Inode), operation.SetAttributes.Changes
-		if changes.AffectsPermissions() && l.mayBeDirectory(inode) {
-			return []legacylease.Key{legacylease.AttributesKey(inode)}
-		}
-	}
-	return nil
-}
-
-// mayBeDirectory reports whether the inode is a directory or cannot be read locally. It needs no ReadIndex,
-// because the type of an inode never changes.
-func (l *leader) mayBeDirectory(number ids.Inode) bool {
-	inode, err := l.NewReader(l.group.GetDB()).ReadInode(number)
-	return err != nil || inode.Attributes.IsDirectory()
-}
-
 func (l *leader) prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
 	if request.Transaction == nil || len(request.Steps) == 0 && request.Mode != shardpb.PrepareRequest_MODE_FENCE {
 		return nil, fserr.New(fserr.Invalid, "prepare needs a transaction and steps")
-	}
-	for _, step := range request.Steps {
-		// The step fails unless the entry is its old_entry, and only a directory's is leased.
-		if replace := step.GetReplaceEntry(); replace.GetOldEntry().IsDirectory() {
-			release, err := l.legacyLeases.Revoke(ctx, l.term, ids.SessionID(request.Session),
-				legacylease.EntryKey(step.GetInode(), replace.Name))
-			if err != nil {
-				return nil, err
-			}
-			defer release()
-		}
 	}
 	if ctx = lease.WithRequester(ctx, request.Lease); request.Lease != nil {
 		// A caller on this node may send the request again.

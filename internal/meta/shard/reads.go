@@ -3,11 +3,8 @@ package shard
 import (
 	"context"
 
-	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -35,20 +32,11 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 	response, err := readWithHints(ctx, l, request.Options, func(
 		reader namespace.Reader, hints *namespacepb.ReadHints,
 	) (*namespacepb.LookupResponse, error) {
-		readStart := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		response, err := l.Leases.Lookup(reader, request)
 		if err != nil {
 			return nil, err
 		}
-		if response.Hints = hints; response.Entry.IsDirectory() {
-			key := legacylease.EntryKey(ids.Inode(request.Directory), request.Name)
-			entry := l.legacyLeases.Grant(readStart, key, leasepb.LegacyValue{
-				Subdirectory: ids.Inode(response.Entry.Inode),
-			})
-			attributes := l.grantAttributes(readStart, response.State)
-			response.EntryLeased, response.AttributesLeased, hints.IsShared = entry.IsLeased,
-				attributes.IsLeased, entry.IsShared
-		}
+		response.Hints = hints
 		return response, nil
 	})
 	if err == nil {
@@ -65,15 +53,13 @@ func (l *leader) getInode(
 	return readWithHints(ctx, l, request.Options, func(
 		reader namespace.Reader, hints *namespacepb.ReadHints,
 	) (*namespacepb.GetInodeResponse, error) {
-		readStart := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		response, err := l.Leases.GetInode(reader, request)
 		if err != nil {
 			return nil, err
 		}
 		l.grantGrowth(response.State)
 		response.Lease.CopyGrowthGrant(response.State)
-		attributes := l.grantAttributes(readStart, response.State)
-		response.AttributesLeased, hints.IsShared, response.Hints = attributes.IsLeased, attributes.IsShared, hints
+		response.Hints = hints
 		return response, nil
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/meta/lockqueue"
 	"github.com/vulcan-fs/vulcan/internal/meta/reservation"
 	"github.com/vulcan-fs/vulcan/internal/meta/shardleader"
@@ -32,10 +31,6 @@ type replica struct {
 	*shardleader.Replica
 	service *Service
 	group   *multiraft.Group
-	// legacyLeases serves the clients of release 0.3.0.
-	legacyLeases *legacylease.Table
-	// leaseExpiries is nil unless a SetLeases command was applied since Load.
-	leaseExpiries atomic.Pointer[leaseExpiries]
 	// leader is not nil while this node leads the initialized shard.
 	leader atomic.Pointer[leader]
 }
@@ -61,7 +56,6 @@ type leader struct {
 // Lead implements multiraft.Leader.
 func (r *replica) Lead(ctx context.Context, term uint64) {
 	l := &leader{replica: r, term: term, lockQueues: lockqueue.New(r.FindLockConflict)}
-	r.legacyLeases.ObserveTerm(term, l.getLeaseRecord())
 	runtime := systemRuntime{clock: r.service.options.Endpoint.Clock}
 	l.Leader = r.NewLeader(shardleader.Options{
 		Term: term, Database: r.group.GetDB(), Log: r.NewTermLog(r.group, term, runtime.Now),
@@ -79,8 +73,8 @@ func (r *replica) Lead(ctx context.Context, term uint64) {
 	defer loops.Wait()
 	loops.Go(func() { l.runTimeRepair(ctx) })
 	loops.Go(func() { l.runSplits(ctx) })
+	loops.Go(func() { l.lowerLeaseDuration(ctx) })
 	loops.Go(func() { l.RunMaintenance(ctx, recoveryInterval, recoveryInterval) })
-	loops.Go(func() { r.legacyLeases.ShareKeys(ctx, term, l.logLeaseRecord) })
 	for ctxtime.Sleep(ctx, recoveryInterval) {
 		l.reservations.RemoveExpired(time.Now())
 		l.closeNotices.RemoveExpired(time.Now())

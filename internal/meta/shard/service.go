@@ -23,7 +23,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
-	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/meta/shardleader"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -102,10 +101,9 @@ type StateMachine interface {
 // NewStateMachine returns the state machine of a shard's replica on this node.
 func (s *Service) NewStateMachine(group *multiraft.Group) StateMachine {
 	r := &replica{
-		Replica:      shardleader.NewReplica(group.GetID(), systemRuntime{}.ReadMonotonicClock),
-		service:      s,
-		group:        group,
-		legacyLeases: legacylease.NewTable(s.options.LeaseDuration),
+		Replica: shardleader.NewReplica(group.GetID(), systemRuntime{}.ReadMonotonicClock),
+		service: s,
+		group:   group,
 	}
 	s.replicas.Store(group.GetID(), r)
 	return r

@@ -176,43 +176,34 @@ func TestRenameOfDirectoryRecallsLeaseOnSourceShard(t *testing.T) {
 	c := startCluster(t, shard.PlacementSpread, time.Second)
 	destination := c.makeRemoteDirectory()
 	c.create(root, "leased", syscall.S_IFDIR)
-	renew := &leasepb.RenewRequest{Group: uint32(getGroup(root)), Session: 1 << 32}
-	renewed, err := callShard(c, root, leasepb.Renew, renew)
-	require.NoError(t, err)
-	renew.Holder = renewed.Holder
-	lookup := &namespacepb.LookupRequest{Directory: root, Name: []byte("leased"), LeaseHolder: renew.Holder}
+	lookup := newLeasedLookup("leased")
 	found, err := callShard(c, root, namespacepb.Lookup, lookup)
 	require.NoError(t, err)
-	require.True(t, found.EntryLeased)
+	require.True(t, grantsName(found, "leased"))
 
 	var rename errgroup.Group
 	rename.Go(func() error {
 		_, err := c.tryMutate(namespacetest.NewRename(root, "leased", destination, "moved"))
 		return err
 	})
-	for len(renewed.Recalls) == 0 {
-		renewed, err = callShard(c, root, leasepb.Renew, renew)
-		require.NoError(t, err)
-		require.Equal(t, renew.Holder, renewed.Holder)
-	}
-	require.Equal(t, "leased", string(renewed.Recalls[0].Name))
+	polled, err := callShard(c, root, leasepb.PollRecalls, &leasepb.PollRecallsRequest{Holder: lookup.Lease.Holder})
+	require.NoError(t, err)
+	require.NotEmpty(t, polled.Updates[uint32(getGroup(root))].GetRecalls())
 	found, err = callShard(c, root, namespacepb.Lookup, lookup)
-	require.False(t, found.GetEntryLeased(), "lookup error: %v", err)
+	require.False(t, grantsName(found, "leased"), "lookup error: %v", err)
 	require.NoError(t, rename.Wait())
 }
 
-// The leaders are new, so for an hour they must assume that their predecessors granted leases.
-func TestOnlyChangesOfDirectoriesWaitForPredecessorLeases(t *testing.T) {
+// After the restart, the leaders must assume for an hour that their predecessors granted leases.
+func TestChangesOfDirectoriesWaitForPredecessorLeases(t *testing.T) {
 	c := startCluster(t, shard.PlacementSpread, time.Hour)
 	remote := c.makeRemoteDirectory()
-	file, directory := c.create(root, "file", syscall.S_IFREG), c.create(root, "directory", syscall.S_IFDIR)
+	c.create(remote, "file", syscall.S_IFREG)
+	directory := c.create(root, "directory", syscall.S_IFDIR)
 	chmod := &namespacepb.AttributeChanges{Mode: new(uint32(0o700))}
-	for _, operation := range []any{
-		&namespacepb.SetAttributes{Inode: file, Changes: chmod},
-		namespacetest.NewRename(root, "file", root, "renamed"),
-		namespacetest.NewRename(root, "renamed", remote, "file"),
-	} {
-		_, err := c.tryMutate(operation)
+	c.restartWithLeaseDuration(time.Hour)
+	for _, inode := range []uint64{root, remote} {
+		_, err := callShard(c, inode, namespacepb.GetInode, &namespacepb.GetInodeRequest{Inode: inode})
 		require.NoError(t, err)
 	}
 	exchange := namespacetest.NewRename(remote, "file", root, "directory")

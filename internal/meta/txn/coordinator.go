@@ -23,12 +23,11 @@ var (
 // coordinator is the state of one mutation across its attempts.
 type coordinator struct {
 	*Driver
-	request             *namespacepb.MutateRequest
-	directorySlot       *uint32
-	excludesDirectories bool
-	split               *shardpb.SplitDirectory
-	startNs             int64
-	backoff             backoff
+	request       *namespacepb.MutateRequest
+	directorySlot *uint32
+	split         *shardpb.SplitDirectory
+	startNs       int64
+	backoff       backoff
 	// isSequential is set once staging has been tried.
 	isSequential bool
 	// queuedName is set once the rename has entered the queue of its destination.
@@ -63,18 +62,6 @@ func (d *Driver) Mutate(
 	return (&coordinator{Driver: d, request: request, directorySlot: directorySlot, backoff: d.newBackoff()}).run(ctx)
 }
 
-// ErrAffectsDirectory is the error of RenameFiles for a rename that it cannot execute.
-var ErrAffectsDirectory = errors.New("the rename affects a directory's entry")
-
-// RenameFiles is Mutate for a rename whose leases on this shard were not revoked.
-// If it would change the entry of a directory there, it has no effect and fails
-// with ErrAffectsDirectory. The request may then be passed to Mutate.
-func (d *Driver) RenameFiles(
-	ctx context.Context, request *namespacepb.MutateRequest,
-) (*namespacepb.MutateResponse, error) {
-	return (&coordinator{Driver: d, request: request, excludesDirectories: true, backoff: d.newBackoff()}).run(ctx)
-}
-
 func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, error) {
 	defer func() {
 		c.leaveLinkQueue()
@@ -85,7 +72,7 @@ func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, err
 	for {
 		c.mutation = &shardpb.Mutation{
 			Request: c.request, DirectorySlot: c.directorySlot,
-			ExcludesDirectories: c.excludesDirectories, Split: c.split,
+			Split: c.split,
 		}
 		c.participants = c.participants[:0]
 		result, err := c.runAttempt(ctx)
@@ -127,7 +114,7 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 			result = c.dryRunPastStaged(command)
 		}
 		var err error
-		if result == nil || (result.Blocker == nil && len(result.MissingSteps) == 0 && !result.AffectsDirectory) {
+		if result == nil || (result.Blocker == nil && len(result.MissingSteps) == 0) {
 			if result, err = c.proposeCommit(ctx, command); err != nil {
 				return nil, err
 			}
@@ -143,8 +130,6 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 			return c.runStaged(ctx, result.MissingSteps, command)
 		case len(result.MissingSteps) > 0:
 			err = c.prepareSteps(ctx, result.MissingSteps, result.ExpectsRefusal)
-		case result.AffectsDirectory:
-			err = ErrAffectsDirectory
 		case result.MustRestart:
 			err = errYielded
 		default:

@@ -63,7 +63,7 @@ func (c *coordinator) runStaged(
 	}
 	c.mutation.Staging.RestoresMtimes = c.hasFormat2()
 	if dryRun := c.dryRunPastStaged(command); dryRun.Blocker != nil || len(dryRun.MissingSteps) > 0 ||
-		dryRun.MustRestart || dryRun.AffectsDirectory {
+		dryRun.MustRestart {
 		return nil, errSequential
 	}
 

@@ -303,417 +303,11 @@ func (x *PollRecallsResponse) GetUpdates() map[uint32]*namespacepb.LeaseUpdate {
 	return nil
 }
 
-// RenewRequest extends all leases of one holder on one shard, acknowledges
-// recalls, and waits for the next ones.
-type RenewRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// The session whose mutations need not wait for this holder, or 0.
-	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	// 0 registers a new holder.
-	Holder uint64 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	// The client has dropped the keys of all recalls up to this sequence number.
-	AcknowledgedSequence uint64 `protobuf:"varint,4,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
-	// The holder takes long leases on all of the shard's shared keys, and no others.
-	IsShared bool `protobuf:"varint,5,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
-	// The client has received the grants up to this sequence number.
-	GrantSequence uint64 `protobuf:"varint,6,opt,name=grant_sequence,json=grantSequence,proto3" json:"grant_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RenewRequest) Reset() {
-	*x = RenewRequest{}
-	mi := &file_leasepb_lease_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RenewRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RenewRequest) ProtoMessage() {}
-
-func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
-func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *RenewRequest) GetGroup() uint32 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *RenewRequest) GetSession() uint64 {
-	if x != nil {
-		return x.Session
-	}
-	return 0
-}
-
-func (x *RenewRequest) GetHolder() uint64 {
-	if x != nil {
-		return x.Holder
-	}
-	return 0
-}
-
-func (x *RenewRequest) GetAcknowledgedSequence() uint64 {
-	if x != nil {
-		return x.AcknowledgedSequence
-	}
-	return 0
-}
-
-func (x *RenewRequest) GetIsShared() bool {
-	if x != nil {
-		return x.IsShared
-	}
-	return false
-}
-
-func (x *RenewRequest) GetGrantSequence() uint64 {
-	if x != nil {
-		return x.GrantSequence
-	}
-	return 0
-}
-
-type RenewResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Differs from the request's holder if the leader does not know that one. The
-	// client then drops every lease that it has from this shard.
-	Holder uint64 `protobuf:"varint,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	// The leases last this long from the moment the request was sent, provided
-	// that the client first drops the recalled keys. 0: leases are disabled.
-	DurationNanoseconds int64 `protobuf:"varint,2,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
-	// Every unacknowledged recall, in order.
-	Recalls []*Recall `protobuf:"bytes,3,rep,name=recalls,proto3" json:"recalls,omitempty"`
-	// For a shared holder: the shared keys after grant_sequence, in order. Empty
-	// if there are recalls.
-	Grants []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
-	// The shard has shared keys, so a shared holder is worth its renewals.
-	HasSharedKeys bool `protobuf:"varint,5,opt,name=has_shared_keys,json=hasSharedKeys,proto3" json:"has_shared_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RenewResponse) Reset() {
-	*x = RenewResponse{}
-	mi := &file_leasepb_lease_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RenewResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RenewResponse) ProtoMessage() {}
-
-func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
-func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *RenewResponse) GetHolder() uint64 {
-	if x != nil {
-		return x.Holder
-	}
-	return 0
-}
-
-func (x *RenewResponse) GetDurationNanoseconds() int64 {
-	if x != nil {
-		return x.DurationNanoseconds
-	}
-	return 0
-}
-
-func (x *RenewResponse) GetRecalls() []*Recall {
-	if x != nil {
-		return x.Recalls
-	}
-	return nil
-}
-
-func (x *RenewResponse) GetGrants() []*Grant {
-	if x != nil {
-		return x.Grants
-	}
-	return nil
-}
-
-func (x *RenewResponse) GetHasSharedKeys() bool {
-	if x != nil {
-		return x.HasSharedKeys
-	}
-	return false
-}
-
-// Grant is a lease on a shared key, with its value.
-type Grant struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Sequence  uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Directory uint64                 `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	// Empty for the directory's own mode and owner.
-	Name []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	// Set if name is.
-	Subdirectory uint64 `protobuf:"varint,4,opt,name=subdirectory,proto3" json:"subdirectory,omitempty"`
-	// Set if name is not.
-	State         *namespacepb.InodeState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Grant) Reset() {
-	*x = Grant{}
-	mi := &file_leasepb_lease_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Grant) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Grant) ProtoMessage() {}
-
-func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
-func (*Grant) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Grant) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *Grant) GetDirectory() uint64 {
-	if x != nil {
-		return x.Directory
-	}
-	return 0
-}
-
-func (x *Grant) GetName() []byte {
-	if x != nil {
-		return x.Name
-	}
-	return nil
-}
-
-func (x *Grant) GetSubdirectory() uint64 {
-	if x != nil {
-		return x.Subdirectory
-	}
-	return 0
-}
-
-func (x *Grant) GetState() *namespacepb.InodeState {
-	if x != nil {
-		return x.State
-	}
-	return nil
-}
-
-// Recall names a key that the client must drop from its cache.
-type Recall struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Sequence  uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Directory uint64                 `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	// Empty for the directory's own mode and owner.
-	Name          []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Recall) Reset() {
-	*x = Recall{}
-	mi := &file_leasepb_lease_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Recall) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Recall) ProtoMessage() {}
-
-func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
-func (*Recall) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Recall) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *Recall) GetDirectory() uint64 {
-	if x != nil {
-		return x.Directory
-	}
-	return 0
-}
-
-func (x *Recall) GetName() []byte {
-	if x != nil {
-		return x.Name
-	}
-	return nil
-}
-
-// ReleaseRequest reports that the client has dropped all leases of a holder.
-type ReleaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Holder        uint64                 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleaseRequest) Reset() {
-	*x = ReleaseRequest{}
-	mi := &file_leasepb_lease_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleaseRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleaseRequest) ProtoMessage() {}
-
-func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
-func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *ReleaseRequest) GetGroup() uint32 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *ReleaseRequest) GetHolder() uint64 {
-	if x != nil {
-		return x.Holder
-	}
-	return 0
-}
-
-type ReleaseResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleaseResponse) Reset() {
-	*x = ReleaseResponse{}
-	mi := &file_leasepb_lease_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleaseResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleaseResponse) ProtoMessage() {}
-
-func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
-func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{10}
-}
-
 var File_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x13leasepb/lease.proto\x12\fvulcan.lease\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"\xe0\x01\n" +
+	"\x13leasepb/lease.proto\x12\fvulcan.lease\x1a\x18namespacepb/leases.proto\"\xe0\x01\n" +
 	"\rExtendRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\x05lease\x18\x02 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\x12!\n" +
@@ -738,34 +332,7 @@ const file_leasepb_lease_proto_rawDesc = "" +
 	"\aupdates\x18\x01 \x03(\v2..vulcan.lease.PollRecallsResponse.UpdatesEntryR\aupdates\x1aY\n" +
 	"\fUpdatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05value:\x028\x01\"\xcf\x01\n" +
-	"\fRenewRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
-	"\x06holder\x18\x03 \x01(\x04R\x06holder\x123\n" +
-	"\x15acknowledged_sequence\x18\x04 \x01(\x04R\x14acknowledgedSequence\x12\x1b\n" +
-	"\tis_shared\x18\x05 \x01(\bR\bisShared\x12%\n" +
-	"\x0egrant_sequence\x18\x06 \x01(\x04R\rgrantSequence\"\xdf\x01\n" +
-	"\rRenewResponse\x12\x16\n" +
-	"\x06holder\x18\x01 \x01(\x04R\x06holder\x121\n" +
-	"\x14duration_nanoseconds\x18\x02 \x01(\x03R\x13durationNanoseconds\x12.\n" +
-	"\arecalls\x18\x03 \x03(\v2\x14.vulcan.lease.RecallR\arecalls\x12+\n" +
-	"\x06grants\x18\x04 \x03(\v2\x13.vulcan.lease.GrantR\x06grants\x12&\n" +
-	"\x0fhas_shared_keys\x18\x05 \x01(\bR\rhasSharedKeys\"\xad\x01\n" +
-	"\x05Grant\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\x12\"\n" +
-	"\fsubdirectory\x18\x04 \x01(\x04R\fsubdirectory\x122\n" +
-	"\x05state\x18\x05 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\"V\n" +
-	"\x06Recall\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\">\n" +
-	"\x0eReleaseRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\x04R\x06holder\"\x11\n" +
-	"\x0fReleaseResponseB8Z6github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepbb\x06proto3"
+	"\x05value\x18\x02 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05value:\x028\x01B8Z6github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepbb\x06proto3"
 
 var (
 	file_leasepb_lease_proto_rawDescOnce sync.Once
@@ -779,44 +346,34 @@ func file_leasepb_lease_proto_rawDescGZIP() []byte {
 	return file_leasepb_lease_proto_rawDescData
 }
 
-var file_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_leasepb_lease_proto_goTypes = []any{
 	(*ExtendRequest)(nil),            // 0: vulcan.lease.ExtendRequest
 	(*ExtendBatchRequest)(nil),       // 1: vulcan.lease.ExtendBatchRequest
 	(*ExtendBatchResponse)(nil),      // 2: vulcan.lease.ExtendBatchResponse
 	(*PollRecallsRequest)(nil),       // 3: vulcan.lease.PollRecallsRequest
 	(*PollRecallsResponse)(nil),      // 4: vulcan.lease.PollRecallsResponse
-	(*RenewRequest)(nil),             // 5: vulcan.lease.RenewRequest
-	(*RenewResponse)(nil),            // 6: vulcan.lease.RenewResponse
-	(*Grant)(nil),                    // 7: vulcan.lease.Grant
-	(*Recall)(nil),                   // 8: vulcan.lease.Recall
-	(*ReleaseRequest)(nil),           // 9: vulcan.lease.ReleaseRequest
-	(*ReleaseResponse)(nil),          // 10: vulcan.lease.ReleaseResponse
-	nil,                              // 11: vulcan.lease.PollRecallsRequest.AcknowledgedEntry
-	nil,                              // 12: vulcan.lease.PollRecallsResponse.UpdatesEntry
-	(*namespacepb.LeaseRequest)(nil), // 13: vulcan.namespace.LeaseRequest
-	(*namespacepb.LeaseKey)(nil),     // 14: vulcan.namespace.LeaseKey
-	(*namespacepb.LeaseUpdate)(nil),  // 15: vulcan.namespace.LeaseUpdate
-	(*namespacepb.InodeState)(nil),   // 16: vulcan.namespace.InodeState
-	(*namespacepb.RecallCursor)(nil), // 17: vulcan.namespace.RecallCursor
+	nil,                              // 5: vulcan.lease.PollRecallsRequest.AcknowledgedEntry
+	nil,                              // 6: vulcan.lease.PollRecallsResponse.UpdatesEntry
+	(*namespacepb.LeaseRequest)(nil), // 7: vulcan.namespace.LeaseRequest
+	(*namespacepb.LeaseKey)(nil),     // 8: vulcan.namespace.LeaseKey
+	(*namespacepb.LeaseUpdate)(nil),  // 9: vulcan.namespace.LeaseUpdate
+	(*namespacepb.RecallCursor)(nil), // 10: vulcan.namespace.RecallCursor
 }
 var file_leasepb_lease_proto_depIdxs = []int32{
-	13, // 0: vulcan.lease.ExtendRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	14, // 1: vulcan.lease.ExtendRequest.used_key:type_name -> vulcan.namespace.LeaseKey
+	7,  // 0: vulcan.lease.ExtendRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	8,  // 1: vulcan.lease.ExtendRequest.used_key:type_name -> vulcan.namespace.LeaseKey
 	0,  // 2: vulcan.lease.ExtendBatchRequest.extensions:type_name -> vulcan.lease.ExtendRequest
-	15, // 3: vulcan.lease.ExtendBatchResponse.updates:type_name -> vulcan.namespace.LeaseUpdate
-	11, // 4: vulcan.lease.PollRecallsRequest.acknowledged:type_name -> vulcan.lease.PollRecallsRequest.AcknowledgedEntry
-	12, // 5: vulcan.lease.PollRecallsResponse.updates:type_name -> vulcan.lease.PollRecallsResponse.UpdatesEntry
-	8,  // 6: vulcan.lease.RenewResponse.recalls:type_name -> vulcan.lease.Recall
-	7,  // 7: vulcan.lease.RenewResponse.grants:type_name -> vulcan.lease.Grant
-	16, // 8: vulcan.lease.Grant.state:type_name -> vulcan.namespace.InodeState
-	17, // 9: vulcan.lease.PollRecallsRequest.AcknowledgedEntry.value:type_name -> vulcan.namespace.RecallCursor
-	15, // 10: vulcan.lease.PollRecallsResponse.UpdatesEntry.value:type_name -> vulcan.namespace.LeaseUpdate
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 3: vulcan.lease.ExtendBatchResponse.updates:type_name -> vulcan.namespace.LeaseUpdate
+	5,  // 4: vulcan.lease.PollRecallsRequest.acknowledged:type_name -> vulcan.lease.PollRecallsRequest.AcknowledgedEntry
+	6,  // 5: vulcan.lease.PollRecallsResponse.updates:type_name -> vulcan.lease.PollRecallsResponse.UpdatesEntry
+	10, // 6: vulcan.lease.PollRecallsRequest.AcknowledgedEntry.value:type_name -> vulcan.namespace.RecallCursor
+	9,  // 7: vulcan.lease.PollRecallsResponse.UpdatesEntry.value:type_name -> vulcan.namespace.LeaseUpdate
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_leasepb_lease_proto_init() }
@@ -830,7 +387,7 @@ func file_leasepb_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasepb_lease_proto_rawDesc), len(file_leasepb_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

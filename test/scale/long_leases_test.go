@@ -2,6 +2,7 @@ package scale
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -16,23 +17,21 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 const (
-	// sharingClientCount is enough for a shard to share its keys.
+	// sharingClientCount is enough for a shard to grant long leases.
 	sharingClientCount = 300
 	popularName        = "software"
 	lookupInterval     = 100 * time.Millisecond
 )
 
-// sharingFixture has clients of the protocol of release 0.3.0 that keep resolving popularName.
+// sharingFixture has clients that keep resolving popularName.
 type sharingFixture struct {
 	*fixture
-	holders   [sharingClientCount]legacyHolder
 	directory ids.Inode
 	lastMoved atomic.Uint64
 	// lastChecked has, for each holder, the value of lastMoved against which it last checked a lookup.
@@ -45,8 +44,7 @@ func startSharingFixture(t *testing.T) *sharingFixture {
 	f.directory = f.createPopularDirectory(f.clients[0])
 	var readers sync.WaitGroup
 	t.Cleanup(readers.Wait)
-	for index, client := range f.clients {
-		readers.Go(func() { f.holders[index].renewLeases(t.Context(), client) })
+	for index := range f.clients {
 		readers.Go(func() { assert.NoError(t, f.checkLookups(t.Context(), index)) })
 	}
 	return f
@@ -62,7 +60,7 @@ func (f *sharingFixture) moveDirectory() {
 	f.directory = f.createPopularDirectory(f.clients[0])
 }
 
-// A paused leader leaves its clients with valid shared leases, which its
+// A paused leader leaves its clients with valid long leases, which its
 // successor knows of only from the log.
 func TestN5SharedLeasesAreNeverStale(t *testing.T) {
 	f := startSharingFixture(t)
@@ -78,7 +76,7 @@ func TestN5SharedLeasesAreNeverStale(t *testing.T) {
 	}
 }
 
-// No term lasts as long as a shared lease.
+// No term lasts as long as a long lease.
 func TestN5SharedDirectoryMovesWhileLeadersKeepFailing(t *testing.T) {
 	f := startSharingFixture(t)
 	f.waitUntilShared(f.directory)
@@ -104,7 +102,7 @@ func TestN5SharedDirectoryMovesWhileLeadersKeepFailing(t *testing.T) {
 // waitUntilMoveIsChecked waits until every holder has completed a lookup that began after the last move.
 func (f *sharingFixture) waitUntilMoveIsChecked() {
 	require.EventuallyWithT(f.t, func(c *assert.CollectT) {
-		for index := range f.holders {
+		for index := range f.clients {
 			require.Equal(c, f.lastMoved.Load(), f.lastChecked[index].Load(), "holder %d", index)
 		}
 	}, time.Minute, lookupInterval)
@@ -112,10 +110,10 @@ func (f *sharingFixture) waitUntilMoveIsChecked() {
 
 // findLeader returns the node that accepts a call for the leader of inode's shard.
 func (f *fixture) findLeader(inode ids.Inode) (leader localcluster.Node, isFound bool) {
-	control := f.clients[0].Control
-	request := &leasepb.ReleaseRequest{Group: uint32(control.Map().GetShard(inode.Slot()))}
+	pool := f.clients[0].Control.Endpoint().Pool
+	request := &namespacepb.GetInodeRequest{Inode: uint64(inode)}
 	for _, node := range f.ListNodes(localcluster.RoleMeta) {
-		if _, err := leasepb.Release.Call(f.t.Context(), control.Endpoint().Pool, node.Address, request); err == nil {
+		if _, err := namespacepb.GetInode.Call(f.t.Context(), pool, node.Address, request); err == nil {
 			return node, true
 		}
 	}
@@ -135,22 +133,27 @@ func (f *fixture) createPopularDirectory(client *fsclient.Client) ids.Inode {
 // under a lease that is longer than a short one.
 func (f *sharingFixture) waitUntilShared(directory ids.Inode) {
 	require.Eventually(f.t, func() bool {
-		leased, remaining := f.holders[len(f.holders)-1].getLease()
-		return leased == directory && remaining > lease.DefaultDuration
+		leased, remaining, err := lookupPopularName(f.t.Context(), f.clients[len(f.clients)-1])
+		return err == nil && leased == directory && remaining > lease.DefaultDuration
 	}, time.Minute, lookupInterval)
+}
+
+// lookupPopularName returns 0 if the name is absent.
+func lookupPopularName(ctx context.Context, client *fsclient.Client) (_ ids.Inode, remaining time.Duration, _ error) {
+	state, err := client.Meta.Lookup(ctx, nil, ids.RootInode, popularName)
+	if errors.Is(err, syscall.ENOENT) {
+		err = nil
+	}
+	return ids.Inode(state.GetAttributes().GetInode()), state.LeaseRemaining, err
 }
 
 // checkLookups fails if popularName resolves to a directory that was moved before the lookup.
 func (f *sharingFixture) checkLookups(ctx context.Context, holderIndex int) error {
-	client, holder := f.clients[holderIndex], &f.holders[holderIndex]
 	for ctxtime.Sleep(ctx, lookupInterval) {
 		moved := ids.Inode(f.lastMoved.Load())
-		directory, remaining := holder.getLease()
-		if remaining <= 0 {
-			var err error
-			if directory, err = readPopularName(ctx, client); err != nil && ctx.Err() == nil {
-				return err
-			}
+		directory, remaining, err := lookupPopularName(ctx, f.clients[holderIndex])
+		if err != nil && ctx.Err() == nil {
+			return err
 		}
 		if directory != 0 && directory == moved {
 			return fmt.Errorf("%q resolves to the moved directory %d, with %s of its lease left",
