@@ -131,7 +131,8 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	ctx, client.stopBackgroundCalls = context.WithCancel(context.WithoutCancel(ctx))
 	go clustertime.FollowLeader(ctx, control)
 	hostName, _ := os.Hostname() // An empty name merges the reports of one certificate.
-	go linkprobe.RunOnClient(ctx, control, hostName, client.Blocks.ListSuspectNodes)
+	go linkprobe.RunOnClient(ctx, control, hostName, client.Blocks.ListSuspectNodes,
+		client.Blocks.IsLinkSaturated)
 	return client, nil
 }
 

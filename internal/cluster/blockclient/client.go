@@ -17,6 +17,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -71,6 +72,8 @@ type Client struct {
 	puts, stamps, gets *nodeTracker
 	prober             *prober
 	uploads, downloads *transferWindow
+	// saturationTime is when an operation older than saturationDelay last progressed, or nil.
+	saturationTime atomic.Pointer[time.Time]
 }
 
 // New returns a client. It has no background work and needs no Close.

@@ -144,7 +144,8 @@ func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
 
 func (q *quorum) waitForSuccess(ctx context.Context) error {
 	timeout := q.client.options.Timeout
-	deadline, checkTime := ctxtime.NewDeadline(timeout), time.Now()
+	startTime := time.Now()
+	deadline, checkTime := ctxtime.NewDeadline(timeout), startTime
 	checkInterval := min(progressCheckInterval, timeout/2)
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
@@ -153,6 +154,7 @@ func (q *quorum) waitForSuccess(ctx context.Context) error {
 		if now.Sub(checkTime) >= checkInterval {
 			if progressTime := q.getLastProgressTime(); progressTime.After(checkTime) {
 				deadline = ctxtime.NewDeadline(timeout)
+				q.client.recordProgress(now.Sub(startTime))
 			} else if now.Sub(progressTime) >= maxTransferPause {
 				q.leaveWindow(false)
 			}

@@ -35,6 +35,7 @@ func TestPutOutlastsItsTimeoutWhileItProgresses(t *testing.T) {
 	data, whole := makeBlock(1, 4<<20)
 	require.NoError(t, c.client.Put(t.Context(), whole.Hash, data, 1))
 	require.InEpsilon(t, placement.CopyCount*len(data), link.ByteCount.Load(), 0.05, "no transfer starts again")
+	require.True(t, c.client.IsLinkSaturated())
 }
 
 func TestGetOutlastsItsTimeoutWhileItProgresses(t *testing.T) {

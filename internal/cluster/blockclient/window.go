@@ -16,6 +16,8 @@ const (
 	maxWindowSize     = 1024
 	// slowTransferDuration is the least duration of a transfer that shrinks the window.
 	slowTransferDuration = 2 * time.Second
+	// saturationDelay is the age at which a progressing operation shows that the client fills its link.
+	saturationDelay = 10 * time.Second
 	// maxTransferPause is the longest time without progress that an attempt can attribute to packet loss.
 	maxTransferPause = 5 * time.Second
 	// On a slow link, one operation in slowOperationsPerTrial may hedge a transfer that is progressing.
@@ -112,6 +114,18 @@ func (w *transferWindow) recordTrial() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.trialCredit = max(w.trialCredit-slowOperationsPerTrial, 0)
+}
+
+func (c *Client) recordProgress(operationAge time.Duration) {
+	if operationAge >= saturationDelay {
+		c.saturationTime.Store(new(time.Now()))
+	}
+}
+
+// IsLinkSaturated reports whether transfers have been waiting for the client's link for a long time.
+func (c *Client) IsLinkSaturated() bool {
+	last := c.saturationTime.Load()
+	return last != nil && time.Since(*last) < 2*saturationDelay
 }
 
 // isTransferring reports whether the attempt has progressed in the second half of its life, and recently.

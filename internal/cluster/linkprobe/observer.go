@@ -57,7 +57,12 @@ func RunOnMetadataNode(
 // RunOnClient probes until ctx ends. The few clients that are witnesses probe all metadata
 // nodes. The others probe one, rarely, which reveals a fault of their own link. Each also
 // probes the storage nodes that listSuspects returns.
-func RunOnClient(ctx context.Context, client *controlclient.Client, hostName string, listSuspects func() []ids.NodeID) {
+//
+// A witness's probes take up to 1.6 Mbit/s. So while isLinkSaturated returns true, every client probes only one node.
+func RunOnClient(
+	ctx context.Context, client *controlclient.Client, hostName string,
+	listSuspects func() []ids.NodeID, isLinkSaturated func() bool,
+) {
 	o := &observer{client: client}
 	defer o.links.Wait()
 	defer o.workers.Wait()
@@ -73,13 +78,16 @@ func RunOnClient(ctx context.Context, client *controlclient.Client, hostName str
 			reportTime, wasSuspect = time.Now(), isSuspect(request)
 		}
 		targets := o.listMetadataTargets(witnessSchedule)
-		if !isWitness {
+		if !isWitness || isLinkSaturated() {
 			targets = []target{o.chooseBackgroundTarget(targetIndex)}
+		}
+		if !isLinkSaturated() {
+			targets = append(targets, o.listStorageTargets(listSuspects())...)
 		}
 		if interval = backgroundReportInterval; o.isWitness.Load() {
 			interval = witnessReportInterval
 		}
-		o.setTargets(ctx, append(targets, o.listStorageTargets(listSuspects())...))
+		o.setTargets(ctx, targets)
 	}
 }
 
