@@ -6,13 +6,11 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -65,11 +63,8 @@ for offset in range(0, len(mapping), 1 << 16):
 		assert.Eventually(t, program.hasExited, waitTimeout/2, pollInterval, "the process with %s has not exited", name)
 	}
 	require.NoError(t, secondMapper.command.Process.Kill())
-	time.Sleep(2 * time.Second)
-	knownbug.ExpectIntermittentFailure(t, "locks-2", !secondMapper.hasExited(),
-		"a killed process waits for a writeback that compares its pages")
-	f.StartStoppedNodes()
 	waitUntil(t, "the second mapper has exited", secondMapper.hasExited)
+	f.StartStoppedNodes()
 	for name, content := range expected {
 		waitUntil(t, name+" is saved", func() bool { return loadFile(t, f.b+"/"+name) == string(content) })
 	}

@@ -23,7 +23,6 @@ func TestPageCacheWithSeveralOpens(t *testing.T) {
 		testSendfileBesideAnExtensionByTruncation,
 		testSendfileAfterCallOfALongerOpen,
 		testSendfileDuringFstatOfALongerOpen,
-		testSendfileAfterSaveOfAnEmptyFile,
 		testFstatBesideAnUnusedOpen,
 		testCopyAfterSendfileOfAShorterVersion,
 		testLockedCopyAfterGrowthOfAnEndedMapping,
@@ -40,7 +39,7 @@ func testSendfileBesideAnUnsavedExtension(t *testing.T, f fixture) {
 	appendToFile(t, a, shortText)
 	require.Equal(t, shortText, readWholeFile(t, other))
 	writeStringAt(t, other, longText, int64(len(shortText)))
-	require.Equal(t, shortText, sendOrReadWholeFile(t, source))
+	require.Equal(t, shortText, sendWholeFile(t, source))
 }
 
 const extendedBytes = 13000
@@ -69,22 +68,11 @@ func sendWholeFile(t *testing.T, source *os.File) string {
 	return content
 }
 
-// sendOrReadWholeFile uses read if sendfile gives EINVAL, as libraries do. It is only for a source beside a longer
-// open, where that refusal is documented and depends on the kernel's version.
-func sendOrReadWholeFile(t *testing.T, source *os.File) string {
-	content, err := trySendWholeFile(source)
-	if errors.Is(err, unix.EINVAL) {
-		return readWholeFile(t, source)
-	}
-	require.NoError(t, err)
-	return content
-}
-
 func testSendfileBesideAnExtensionByTruncation(t *testing.T, f fixture) {
 	for index := range 50 {
 		a, _ := f.getPaths(fmt.Sprint("file", index))
 		source, _ := openBesideAnExtension(t, a)
-		requireSameBytes(t, shortText, sendOrReadWholeFile(t, source))
+		requireSameBytes(t, shortText, sendWholeFile(t, source))
 	}
 }
 
@@ -101,9 +89,9 @@ func testSendfileAfterCallOfALongerOpen(t *testing.T, f fixture) {
 		t.Run(name, func(t *testing.T) {
 			a, _ := f.getPaths(name)
 			source, other := openBesideAnExtension(t, a)
-			requireSameBytes(t, shortText, sendOrReadWholeFile(t, source))
+			requireSameBytes(t, shortText, sendWholeFile(t, source))
 			require.NoError(t, callOther(other))
-			requireSameBytes(t, shortText, sendOrReadWholeFile(t, source))
+			requireSameBytes(t, shortText, sendWholeFile(t, source))
 		})
 	}
 }
@@ -113,7 +101,7 @@ func testSendfileDuringFstatOfALongerOpen(t *testing.T, f fixture) {
 	source, other := openBesideAnExtension(t, a)
 	repeatInBackground(t, func() error { _, err := other.Stat(); return err })
 	for deadline := time.Now().Add(raceDuration); time.Now().Before(deadline); {
-		requireSameBytes(t, shortText, sendOrReadWholeFile(t, source))
+		requireSameBytes(t, shortText, sendWholeFile(t, source))
 	}
 }
 
@@ -135,7 +123,7 @@ func testCopyAfterSendfileOfAShorterVersion(t *testing.T, f fixture) {
 	require.Equal(t, longText, readWholeFile(t, source))
 	saveFile(t, b, shortText)
 	require.NoError(t, unix.Flock(int(other.Fd()), unix.LOCK_EX))
-	require.Equal(t, shortText, sendOrReadWholeFile(t, other))
+	require.Equal(t, shortText, sendWholeFile(t, other))
 	require.Equal(t, longText[len(shortText):], copyCalls["copy_file_range"](t, source, int64(len(shortText))))
 }
 

@@ -16,7 +16,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
-// The kernel has one page cache and one size for the opens of a bind-mounted file, and for read-write opens.
+// The kernel has one page cache and one size for the opens of a bind-mounted file, and for those of a mapped file.
 func TestOpensThatShareAKernelInode(t *testing.T) {
 	t.Parallel()
 	runCases(t, startCluster(t),
@@ -121,8 +121,7 @@ func testCopyDuringSeekOfAnotherOpen(t *testing.T, f fixture) {
 	for deadline := time.Now().Add(raceDuration); actual == expected && time.Now().Before(deadline); {
 		actual = copyCalls["copy_file_range"](t, longer, int64(len(shortText)))
 	}
-	require.Contains(t, []string{expected, ""}, actual)
-	knownbug.ExpectIntermittentFailure(t, "mount-8", actual == "", "a copy ended at the size of another open")
+	require.Equal(t, expected, actual)
 }
 
 func TestSavesThatReadersMustNotice(t *testing.T) {
@@ -188,7 +187,7 @@ func testOpenAfterUnmapOnAPausedMount(t *testing.T, f fixture) {
 	resumeMount()
 	require.Contains(t, []string{"old", "new"}, actual)
 	waitUntil(t, "the mapping is saved", func() bool { return loadFile(t, b) == "new" })
-	knownbug.ExpectIntermittentFailure(t, "mapping-after-close", actual == "old", "an open after munmap missed stores")
+	knownbug.ExpectFailure(t, "mapping-after-close", actual == "old", "an open after munmap missed stores")
 }
 
 func TestOpenEndsDespiteContinuousWritebackOfAMapping(t *testing.T) {

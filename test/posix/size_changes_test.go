@@ -72,7 +72,7 @@ func storeFirstByte(t *testing.T, file *os.File) {
 
 func testSeekToEndCountsOwnBytesBesideShorterMapping(t *testing.T, f fixture) {
 	for name, readPages := range map[string]func(*testing.T, *os.File) string{
-		"sendfile": sendOrReadWholeFile,
+		"sendfile": sendWholeFile,
 		"mmap": func(t *testing.T, file *os.File) string {
 			return string(mapFile(t, file, len("head;"), unix.PROT_READ))
 		},

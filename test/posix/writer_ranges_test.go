@@ -133,7 +133,7 @@ func testHandOffKeepsRangesForOtherWriters(t *testing.T, f fixture) {
 func testClosedOpenLeavesNoRangesInMapping(t *testing.T, f fixture) {
 	for call, expected := range map[string]string{"pwrite": "AB", "mmap": "aB"} {
 		a, b := f.getPaths(call)
-		saveFile(t, a, strings.Repeat(".", 2*os.Getpagesize()))
+		saveFile(t, a, strings.Repeat(".", 3*os.Getpagesize())) // Stores to all pages would be a rewrite.
 		startSteppedProgram(t, f.a, `
 def store_byte(mapping, offset, value):
     mapping[offset] = ord(value)

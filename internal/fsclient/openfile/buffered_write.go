@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
@@ -102,6 +103,22 @@ func (v *View) invalidateCopyPages(ctx context.Context, offset int64) {
 		w := v.mapping.copy
 		return v.mapping.isBuffered && (w.hasStores || w.status.Size%pageBytes != 0)
 	}))
+}
+
+// waitForQueuedWritebacks returns once the stores of the mappings that have ended are in their working copies. Before
+// Linux 6.16, munmap returns before the kernel has even sent them.
+func (f *File) waitForQueuedWritebacks(ctx context.Context) {
+	if !f.isUnmapAsynchronous() {
+		return
+	}
+	for _, v := range evaluate(f, func() []*View { return slices.Clone(f.views) }) {
+		if !evaluate(f, func() bool { return v.mapping.lock != nil }) {
+			continue
+		}
+		if isMapped, _ := f.findWritableMapping(evaluate(f, v.listPossibleMappersLocked)...); !isMapped {
+			f.table.cache.WaitForWriteback(ctx, v.ID)
+		}
+	}
 }
 
 // writeBackMappings makes the kernel send the dirty pages that show w, and reports whether w may be mapped.

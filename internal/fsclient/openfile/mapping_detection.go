@@ -133,6 +133,9 @@ func (v *View) isMappedLocked() bool { return v.mapping.isShared }
 func (v *View) listPossibleMappersLocked() (threads []procfs.ThreadID) {
 	for _, h := range v.handles {
 		threads = append(threads, h.openerProcess, h.opener, h.getLastUser(), h.getMappingProcessLocked())
+		for orphan := range h.orphans.Range {
+			threads = append(threads, orphan.(procfs.ThreadID))
+		}
 	}
 	slices.Sort(threads)
 	return slices.Compact(threads)

@@ -45,6 +45,8 @@ const (
 	ReportModification
 	// FindMappedPage returns 1 instead of the size if another process has mapped a page, and otherwise 0.
 	FindMappedPage
+	// WriteBack waits for the writeback of all dirty pages, and sends an FSYNC.
+	WriteBack
 	operationCount
 )
 
@@ -115,6 +117,8 @@ func (r *Request) runOperation() (size int64, _ error) {
 		err = unix.FcntlFlock(uintptr(descriptor), unix.F_GETLK, new(unix.Flock_t))
 	case ReportModification:
 		err = unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, 1)
+	case WriteBack:
+		err = unix.Fsync(descriptor)
 	case FindMappedPage:
 		if isMapped, err := hasMappedPage(descriptor, size); !isMapped {
 			return 0, err
