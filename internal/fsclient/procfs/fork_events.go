@@ -29,6 +29,29 @@ type forkEvent struct {
 	bootTimeNs    int64
 }
 
+// forkSource is a queue of the kernel's reports of forks.
+type forkSource interface {
+	getDescriptor() int
+	// readEvents consumes at least the events up to endTimeNs. The kernel has dropped none before completeTimeNs.
+	readEvents(endTimeNs int64) (events []forkEvent, completeTimeNs int64)
+}
+
+// openForkSources uses the perf events if this process may, and otherwise the process connector.
+func openForkSources() (sources []forkSource, _ error) {
+	rings, ringErr := openForkRings()
+	if ringErr != nil {
+		connector, err := openForkConnector()
+		if err != nil {
+			return nil, fmt.Errorf("%w; %w", ringErr, err)
+		}
+		return []forkSource{connector}, nil
+	}
+	for _, ring := range rings {
+		sources = append(sources, ring)
+	}
+	return sources, nil
+}
+
 // forkRing is the ring buffer of one CPU.
 type forkRing struct {
 	descriptor int
@@ -72,8 +95,9 @@ func openForkRing(cpu int) (forkRing, error) {
 	return forkRing{descriptor, mapping}, nil
 }
 
-// readEvents consumes the records up to endTimeNs. The kernel has dropped none before completeTimeNs, which is
-// endTimeNs unless the ring was full.
+func (r forkRing) getDescriptor() int { return r.descriptor }
+
+// readEvents implements forkSource.
 func (r forkRing) readEvents(endTimeNs int64) (events []forkEvent, completeTimeNs int64) {
 	control, data := (*unix.PerfEventMmapPage)(unsafe.Pointer(&r.mapping[0])), r.mapping[os.Getpagesize():]
 	head, start := atomic.LoadUint64(&control.Data_head), atomic.LoadUint64(&control.Data_tail)

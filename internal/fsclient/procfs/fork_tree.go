@@ -29,9 +29,9 @@ type forkNode struct {
 
 // forkTree records which process created which. /proc shows only the process that has adopted an orphan.
 type forkTree struct {
-	mu    sync.Mutex
-	rings []forkRing
-	nodes map[ThreadID]*forkNode
+	mu      sync.Mutex
+	sources []forkSource
+	nodes   map[ThreadID]*forkNode
 }
 
 // forks stays empty unless WatchForks succeeds.
@@ -42,31 +42,33 @@ var WatchForks = sync.OnceValue(func() error {
 	if ReadBootTimeOffset() != "" {
 		return errors.New("perf events do not use the boottime offset of this time namespace")
 	}
-	rings, err := openForkRings()
+	sources, err := openForkSources()
 	if err != nil {
 		return err
 	}
 	forks.mu.Lock()
 	defer forks.mu.Unlock()
-	forks.rings = rings
-	go forks.pollRings()
+	forks.sources = sources
+	go forks.pollSources()
 	return nil
 })
 
-func (t *forkTree) pollRings() {
-	descriptors := make([]unix.PollFd, len(t.rings))
-	for index, ring := range t.rings {
-		descriptors[index] = unix.PollFd{Fd: int32(ring.descriptor), Events: unix.POLLIN}
+func (t *forkTree) pollSources() {
+	descriptors := make([]unix.PollFd, len(t.sources))
+	for index, source := range t.sources {
+		descriptors[index] = unix.PollFd{Fd: int32(source.getDescriptor()), Events: unix.POLLIN}
 	}
 	for pruneTime := time.Now(); ; {
 		_, _ = unix.Poll(descriptors, int(forkPruneInterval.Milliseconds())) // EINTR causes an early read.
-		descriptors = slices.DeleteFunc(descriptors, func(d unix.PollFd) bool { return d.Revents&^unix.POLLIN != 0 })
+		descriptors = slices.DeleteFunc(descriptors, func(d unix.PollFd) bool {
+			return d.Revents&^(unix.POLLIN|unix.POLLERR) != 0 // POLLERR is an overflow of the connector.
+		})
 		var exited []*forkNode
 		if time.Since(pruneTime) >= forkPruneInterval {
 			exited, pruneTime = t.listExitedNodes(), time.Now()
 		}
 		t.mu.Lock()
-		t.readRingsLocked() // The last forks of the exited processes need their nodes.
+		t.readSourcesLocked() // The last forks of the exited processes need their nodes.
 		for _, node := range exited {
 			if t.nodes[node.process] == node {
 				delete(t.nodes, node.process)
@@ -83,14 +85,14 @@ func (t *forkTree) listExitedNodes() []*forkNode {
 	return slices.DeleteFunc(nodes, func(node *forkNode) bool { return !HasExited(node.process) })
 }
 
-// readRingsLocked adds the forks that precede the call. A later one could be read before the fork of its parent.
-func (t *forkTree) readRingsLocked() {
+// readSourcesLocked adds the forks that precede the call. A later one could be read before the fork of its parent.
+func (t *forkTree) readSourcesLocked() {
 	endTimeNs := readBootTimeNs()
 	completeTimeNs := endTimeNs
 	var events []forkEvent
-	for _, ring := range t.rings {
-		ringEvents, ringTimeNs := ring.readEvents(endTimeNs)
-		events, completeTimeNs = append(events, ringEvents...), min(completeTimeNs, ringTimeNs)
+	for _, source := range t.sources {
+		sourceEvents, sourceTimeNs := source.readEvents(endTimeNs)
+		events, completeTimeNs = append(events, sourceEvents...), min(completeTimeNs, sourceTimeNs)
 	}
 	slices.SortStableFunc(events, func(a, b forkEvent) int { return cmp.Compare(a.bootTimeNs, b.bootTimeNs) })
 	for _, event := range events {
@@ -150,7 +152,7 @@ func (n *forkNode) copyWithDepth(depth int) *forkNode {
 func (t *forkTree) findNode(process ThreadID) *forkNode {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.readRingsLocked()
+	t.readSourcesLocked()
 	return t.nodes[process]
 }
 
@@ -159,7 +161,7 @@ func (t *forkTree) findNode(process ThreadID) *forkNode {
 func FindBranchStarts(ancestor ThreadID, processes ...ThreadID) (ancestorStart, childStart Instant) {
 	forks.mu.Lock()
 	defer forks.mu.Unlock()
-	forks.readRingsLocked()
+	forks.readSourcesLocked()
 	for _, process := range processes {
 		for node := forks.nodes[process]; node != nil && node.parent != nil; node = node.parent {
 			if node.parent.process == ancestor {

@@ -16,7 +16,7 @@ const unusedID = 1 << 23
 func newTreeWithTwoRings() *forkTree {
 	tree := &forkTree{nodes: make(map[ThreadID]*forkNode)}
 	for range 2 {
-		tree.rings = append(tree.rings, forkRing{mapping: make([]byte, os.Getpagesize()+forkRingBytes)})
+		tree.sources = append(tree.sources, forkRing{mapping: make([]byte, os.Getpagesize()+forkRingBytes)})
 	}
 	return tree
 }
@@ -45,10 +45,10 @@ func (t *forkTree) listAncestry(process ThreadID) (processes []ThreadID) {
 
 func TestForkTreeOrdersTheReuseOfAnIDAcrossCPUs(t *testing.T) {
 	tree := newTreeWithTwoRings()
-	tree.rings[1].writeRecord(unix.PERF_RECORD_FORK, 10, 11, 1)
-	tree.rings[0].writeRecord(unix.PERF_RECORD_FORK, 11, 12, 2)
-	tree.rings[1].writeRecord(unix.PERF_RECORD_FORK, 20, 11, 3)
-	tree.rings[0].writeRecord(unix.PERF_RECORD_FORK, 11, 13, 4)
+	tree.sources[1].(forkRing).writeRecord(unix.PERF_RECORD_FORK, 10, 11, 1)
+	tree.sources[0].(forkRing).writeRecord(unix.PERF_RECORD_FORK, 11, 12, 2)
+	tree.sources[1].(forkRing).writeRecord(unix.PERF_RECORD_FORK, 20, 11, 3)
+	tree.sources[0].(forkRing).writeRecord(unix.PERF_RECORD_FORK, 11, 13, 4)
 	require.Equal(t, []ThreadID{12, 11, 10}, tree.listAncestry(12))
 	require.Equal(t, []ThreadID{13, 11, 20}, tree.listAncestry(13))
 }
@@ -56,10 +56,10 @@ func TestForkTreeOrdersTheReuseOfAnIDAcrossCPUs(t *testing.T) {
 func TestForkTreeKeepsOnlyRunningProcessesAfterAnOverflow(t *testing.T) {
 	tree, self, timeNs := newTreeWithTwoRings(), ThreadID(os.Getpid()), readBootTimeNs()
 	reusedID := ThreadID(os.Getppid())
-	tree.rings[0].writeRecord(unix.PERF_RECORD_FORK, unusedID, reusedID, -nanosecondsPerTick)
-	tree.rings[0].writeRecord(unix.PERF_RECORD_FORK, unusedID, self, timeNs)
+	tree.sources[0].(forkRing).writeRecord(unix.PERF_RECORD_FORK, unusedID, reusedID, -nanosecondsPerTick)
+	tree.sources[0].(forkRing).writeRecord(unix.PERF_RECORD_FORK, unusedID, self, timeNs)
 	for range forkRingBytes / taskRecordBytes {
-		tree.rings[1].writeRecord(unix.PERF_RECORD_EXIT, 0, 0, timeNs)
+		tree.sources[1].(forkRing).writeRecord(unix.PERF_RECORD_EXIT, 0, 0, timeNs)
 	}
 	require.Equal(t, []ThreadID{self, unusedID}, tree.listAncestry(self))
 	require.Len(t, tree.nodes, 1)
@@ -68,7 +68,7 @@ func TestForkTreeKeepsOnlyRunningProcessesAfterAnOverflow(t *testing.T) {
 func TestForkTreeBoundsAChainOfExitedParents(t *testing.T) {
 	tree := newTreeWithTwoRings()
 	for parent := ThreadID(1); parent < forkRingBytes/8; parent++ {
-		tree.rings[0].writeRecord(unix.PERF_RECORD_FORK, parent, parent+1, int64(parent))
+		tree.sources[0].(forkRing).writeRecord(unix.PERF_RECORD_FORK, parent, parent+1, int64(parent))
 		ancestry := tree.listAncestry(parent + 1)
 		require.Equal(t, parent, ancestry[1])
 		require.Greater(t, len(ancestry), min(int(parent), maxForkDepth/2))
