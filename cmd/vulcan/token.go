@@ -63,7 +63,8 @@ func newTokenCommand(options *globalOptions) *cobra.Command {
 			if recordErr != nil && options.json {
 				result["record_error"] = formatError(recordErr)
 			} else if recordErr != nil {
-				fmt.Fprintf(os.Stderr, "%s is valid, but the cluster has not recorded it: %v\n", name, recordErr)
+				fmt.Fprintf(os.Stderr, "%s is valid, but the cluster has not recorded it, and may refuse it "+
+					"until its storage nodes have registered: %v\n", name, recordErr)
 			}
 			return options.printResult(result, func(w io.Writer) {
 				fmt.Fprintf(os.Stderr, "%s expires at %s.\n", name, expiry.Format(time.RFC3339))

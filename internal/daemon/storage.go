@@ -34,6 +34,7 @@ func runStorageNode(ctx context.Context, file *config.File) error {
 			Address:                  file.Address,
 			DataDirectories:          file.ListDataDirectories(),
 			InventoryPath:            p.file.GetStatePath(".disks"),
+			MetadataRecordPath:       p.file.GetStatePath(".metadata-nodes"),
 			FailureDomain:            file.FailureDomain,
 			MetaAddresses:            file.MetaAddresses,
 			Endpoint:                 p.endpoint,

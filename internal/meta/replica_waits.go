@@ -44,6 +44,11 @@ func (n *Node) serveReplicaWait(
 	if current := n.client.Map(); current != nil {
 		response.MappedAddress = current.Record().GetMetadata().FindNode(uint32(n.host.GetNodeID())).GetAddress()
 	}
+	for _, group := range n.host.ListGroups() {
+		if group.GetStatus().IsLeader {
+			response.LedGroups = append(response.LedGroups, uint32(group.GetID()))
+		}
+	}
 	return response, nil
 }
 

@@ -53,6 +53,9 @@ type Options struct {
 	DataDirectories []string
 	// InventoryPath is diskset.Options.InventoryPath.
 	InventoryPath string
+	// MetadataRecordPath is the file that remembers the newest metadata nodes. It may be empty.
+	MetadataRecordPath string
+
 	FailureDomain string
 	MetaAddresses []string
 	Endpoint      *rpc.Endpoint
@@ -80,6 +83,8 @@ type Node struct {
 
 	// unannouncedChange closes when the attached disks change after the last registration.
 	unannouncedChange watch.Value[<-chan struct{}]
+
+	metadataRecord metadataRecord
 
 	hotBlocks   redirect.Tracker
 	readThrough *blockcache.Cache
@@ -125,7 +130,11 @@ func Start(options Options) (*Node, error) {
 	}
 	node.lastSweep.Store(&sweepReport{})
 	node.metrics = newMetrics(options.Registerer)
-	var err error
+	err := node.metadataRecord.loadFile(options.MetadataRecordPath)
+	if err != nil {
+		// The other storage nodes have the same record.
+		options.Logger.Warn("the node starts without a record of the metadata nodes", "error", err)
+	}
 	node.store, err = diskset.Open(diskset.Options{
 		Directories:   options.DataDirectories,
 		InventoryPath: options.InventoryPath,
@@ -186,6 +195,7 @@ func (node *Node) run(ctx context.Context) error {
 	defer cancel()
 	workers.Go(func() { node.store.Run(ctx) })
 	workers.Go(func() { node.announceDiskChanges(ctx, registration) })
+	workers.Go(func() { node.updateMetadataRecord(ctx) })
 	workers.Go(func() { member.peerProber.Run(ctx) })
 	workers.Go(func() { member.repairer.Run(ctx) })
 	workers.Go(func() { node.runSweeps(ctx, member) })

@@ -10,6 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/repair"
@@ -27,6 +28,7 @@ func (node *Node) registerHandlers() {
 	storagepb.FindSource.Handle(server, node.handleFindSource)
 	storagepb.ReportTransfer.Handle(server, node.handleReportTransfer)
 	storagepb.GetCached.Handle(server, node.handleGetCached)
+	controlpb.GetMetadataRecord.Handle(server, node.metadataRecord.handleGet)
 	storagepb.HandleProbes(server)
 	linkprobe.ServeProbes(server)
 	storagepb.Echo.Handle(server, node.handleEcho)

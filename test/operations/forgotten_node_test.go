@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -132,25 +131,26 @@ func checkDeclarationWaitsForSuccessor(t *testing.T, movesSurvivor bool) {
 	f.declareLostUntilRecovery(nodes)
 }
 
-func TestDeclarationIgnoresAJustRemovedNode(t *testing.T) {
+// The survivor cannot know that the absent node was removed, so the operator must say so.
+func TestDeclarationAsksForANodeWhoseRemovalIsLost(t *testing.T) {
 	t.Parallel()
 	f := fixture{testcluster.Start(t, testcluster.Options{MetaCount: 4, StorageCount: 3, Configure: configureNode}), t}
 	nodes := f.ListNodes(localcluster.RoleMeta)
 	f.requireHealthy()
 	f.RequireCommand("node", "drain", nodes[3].Name, "--wait")
-	f.RequireCommand("node", "remove", nodes[3].Name)
+	require.NoError(t, f.KillNodes(nodes[:1]))
+	f.waitUntil("meta3 is removed", func() bool { return f.RunCommand("node", "remove", nodes[3].Name).ExitCode == 0 })
 	require.NoError(t, f.KillNodes(nodes))
 	f.destroyNodes(nodes[1:3])
 	f.startNodes(nodes[:3])
 	f.waitUntilStatusContains("meta0 holds a group that has lost its majority")
 	result := f.RunCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address)
-	if result.ExitCode != 0 {
-		require.Contains(t, result.Stderr, nodes[3].Address)
-	}
-	knownbug.ExpectIntermittentFailure(t, "commands-3", result.ExitCode != 0, "a removed node counts as absent")
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stderr, nodes[3].Address+" do not answer")
+	f.RequireCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address, nodes[3].Address)
 }
 
-func TestDeclarationRecoversWithEmptyNodesAtNewAddresses(t *testing.T) {
+func TestDeclarationFailsUnlessLeadersFollow(t *testing.T) {
 	f := startFixture(t, 3)
 	nodes := f.ListNodes(localcluster.RoleMeta)
 	f.requireHealthy()
@@ -159,9 +159,66 @@ func TestDeclarationRecoversWithEmptyNodesAtNewAddresses(t *testing.T) {
 	f.moveMetadataNode(1, f.Nodes)
 	f.moveMetadataNode(2, f.Nodes)
 	f.startNodes(f.Nodes)
-	f.waitUntil("the declaration succeeds", func() bool {
-		return f.RunCommand("node", "declare-lost", nodes[1].Name, nodes[2].Name).ExitCode == 0
+	f.waitUntil("the declaration is made", func() bool {
+		result := f.RunCommand("node", "declare-lost", nodes[1].Name, nodes[2].Name)
+		require.NotZero(t, result.ExitCode, result.Stdout)
+		return strings.Contains(result.Stderr, "start an empty node at the former address")
 	})
-	knownbug.ExpectFailure(t, "commands-3", f.RunCommand("status", "--wait", "10s").ExitCode != 0,
-		"a successful declaration has no effect")
+}
+
+func TestStorageNodesRevealTheSuccessorOfAReplacedNode(t *testing.T) {
+	f := startFixture(t, 3)
+	nodes, storage := f.ListNodes(localcluster.RoleMeta), f.ListNodes(localcluster.RoleStorage)
+	writeFiles(t, f.Connect(t), "/before", 1)
+	f.requireHealthy()
+	require.NoError(t, f.KillNodes(nodes[:1]))
+	f.growCluster(4, 3)
+	successor := f.getNode("meta3")
+	f.RequireCommand("node", "drain", nodes[0].Name, "--wait")
+	writeFiles(t, f.Connect(t), "/after", 5)
+	for _, node := range storage {
+		f.waitUntilFileContains(f.getStatePath(node, ".metadata-nodes"), successor[0].Address)
+	}
+	require.NoError(t, f.KillNodes(f.Nodes))
+	f.destroyNodes(nodes[1:])
+	for _, node := range nodes[1:] {
+		require.NoError(t, os.Remove(f.getStatePath(node, ".membership.json")))
+	}
+	f.startNodes(nodes)
+	f.waitUntilStatusContains("meta0 holds a group that has lost its majority")
+	requireRefusal := func(expectedMessage string) {
+		result := f.RunCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address)
+		require.NotZero(t, result.ExitCode, result.Stdout)
+		require.Contains(t, result.Stderr, expectedMessage)
+	}
+	requireRefusal("may know of newer metadata nodes")
+	f.startNodes(storage)
+	requireRefusal(successor[0].Address + " do not answer")
+	f.startNodes(successor)
+	f.waitUntilStatusContains("meta3 holds a group that has lost its majority")
+	f.declareLostUntilRecovery(nodes[1:])
+	f.requireFiles("/after", 5)
+}
+
+func TestDrainedPeersDoNotJustifyADeclaration(t *testing.T) {
+	f := startFixture(t, 3)
+	nodes := f.ListNodes(localcluster.RoleMeta)
+	require.NoError(t, f.KillNodes(nodes[:1]))
+	f.growCluster(6, 3)
+	for _, node := range nodes {
+		f.RequireCommand("node", "drain", node.Name, "--wait")
+	}
+	for _, node := range nodes[1:] {
+		f.waitUntilFileContains(f.GetLogPath(node), "deleting a replica that was removed from its group")
+	}
+	writeFiles(t, f.Connect(t), "/after", 5)
+	successors := f.ListNodes(localcluster.RoleMeta)[3:]
+	require.NoError(t, f.KillNodes(successors))
+	f.startNodes(nodes[:1])
+	f.waitUntilStatusContains("do not answer, and may hold newer commits, so start them first")
+	result := f.RunCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address)
+	require.NotZero(t, result.ExitCode, result.Stdout)
+	require.Contains(t, result.Stderr, successors[0].Address)
+	f.startNodes(successors)
+	f.requireFiles("/after", 5)
 }

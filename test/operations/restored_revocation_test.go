@@ -14,7 +14,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
@@ -24,7 +23,7 @@ func (f fixture) getRevocationsPath(nodeName string) string {
 	return strings.TrimSuffix(file.CredentialsFile, ".pem") + ".revoked"
 }
 
-func TestRestoreRevokesWhoJoinedWithARevokedToken(t *testing.T) {
+func TestOfflineTokenJoinsOnlyOnceTheRevocationsAreRestored(t *testing.T) {
 	f := startSmallFixture(t)
 	joinCluster := func(token *enrollment.Token, name string) string {
 		path, err := enrollment.Join(t.Context(), token, t.TempDir(), name, config.File{})
@@ -45,18 +44,19 @@ func TestRestoreRevokesWhoJoinedWithARevokedToken(t *testing.T) {
 	require.NoError(t, f.KillNodes(f.Nodes))
 	require.NoError(t, os.RemoveAll(f.getRevocationsPath("meta0")))
 	f.replaceMetadataNodes()
-	revokedPaths := []string{joinCluster(earlyToken, "early"), joinCluster(lateToken, "late")}
-	joinCluster(validToken, "early")
-	validPaths = append(validPaths, joinCluster(validToken, "third"))
+	requireRefusal := func(tokens ...*enrollment.Token) {
+		for _, token := range tokens {
+			_, err := enrollment.Join(t.Context(), token, t.TempDir(), "refused", config.File{})
+			require.ErrorContains(t, err, "revoked")
+		}
+	}
+	requireRefusal(earlyToken, lateToken, validToken)
 	f.RequireCommand("backup", "restore", backupPath)
-	require.Regexp(t, `early +client +revoked`, f.RequireCommand("certificate", "list"))
+	requireRefusal(earlyToken, lateToken, validToken)
 	f.StartStoppedNodes()
 	f.requireHealthy()
-	for _, path := range revokedPaths {
-		f.waitUntil("the certificate is refused", func() bool {
-			return strings.Contains(f.RunCommand("ls", "/", "--config", path).Stderr, "revoked")
-		})
-	}
+	requireRefusal(earlyToken, lateToken)
+	validPaths = append(validPaths, joinCluster(validToken, "third"))
 	for _, path := range validPaths {
 		f.RequireCommand("ls", "/", "--config", path)
 	}
@@ -73,20 +73,6 @@ func (f fixture) prepareRestoreWithRevokedTokens(tokens ...*enrollment.Token) (b
 	require.NoError(f.t, os.RemoveAll(f.getRevocationsPath("meta0")))
 	f.replaceMetadataNodes()
 	return backupPath
-}
-
-func TestJoinWithARevokedTokenRevokesNoOtherRole(t *testing.T) {
-	f := startSmallFixture(t)
-	token := f.createOfflineToken(pki.RoleClient)
-	backupPath := f.prepareRestoreWithRevokedTokens(token)
-	path, err := enrollment.Join(t.Context(), token, t.TempDir(), "storage0", config.File{})
-	require.NoError(t, err)
-	f.RequireCommand("backup", "restore", backupPath)
-	f.StartStoppedNodes()
-	f.requireHealthy()
-	require.Contains(t, f.RunCommand("ls", "/", "--config", path).Stderr, "revoked")
-	require.Contains(t, f.RunCommand("certificate", "renew", "--config", path).Stderr, "revoked")
-	require.Regexp(t, `storage0 +client +revoked`, f.RequireCommand("certificate", "list"))
 }
 
 // createOfflineToken returns the token that 'vulcan token' creates while the cluster does not answer.
@@ -115,11 +101,7 @@ func TestRevokedTokenCannotJoinBeforeARestore(t *testing.T) {
 		require.ErrorContains(t, joinCluster(token, "early"), "revoked", "role %s", token.Identity.GrantedRole)
 	}
 	require.NoError(t, joinCluster(f.createToken("admin"), "new"))
-	err := joinCluster(offlineToken, "offline")
-	if err != nil {
-		require.ErrorContains(t, err, "revoked")
-	}
-	knownbug.ExpectFailure(t, "quota-7", err == nil, "new metadata machines accept a revoked offline client token")
+	require.ErrorContains(t, joinCluster(offlineToken, "offline"), "revoked")
 }
 
 func TestStorageNodeAddedAfterTheBackupRestoresRevocations(t *testing.T) {

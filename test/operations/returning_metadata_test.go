@@ -6,13 +6,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -239,9 +239,33 @@ func TestCommandIgnoresLostMetadataWhileTheRestoredIsDown(t *testing.T) {
 	lost := f.ListNodes(localcluster.RoleMeta)[:2]
 	f.startNodes(lost)
 	f.setAdminAddress(lost[0])
+	f.editConfig(f.GetAdminConfigPath(), func(file *config.File) { file.Client.Timeout.Duration = 10 * time.Second })
+	f.RequireCommand("node", "list")
 	result := f.RunCommand("ls", "/data")
-	require.Contains(t, []string{"", "/data/0\n"}, result.Stdout)
-	knownbug.ExpectIntermittentFailure(t, "runbooks-4", result.Stdout != "", "a command lists a deleted file")
+	require.Empty(t, result.Stdout)
+	require.Contains(t, result.Stderr, "no storage node confirms that this metadata is current")
+}
+
+// storage0 was down with the lost metadata nodes, and returns with them.
+func TestStorageNodesRevealThatMetadataWasReplaced(t *testing.T) {
+	f := startFixture(t, 3)
+	writeFiles(t, f.Connect(t), "/data", 1)
+	backupPath, _ := f.createBackup()
+	lost, storage := f.ListNodes(localcluster.RoleMeta)[:2], f.ListNodes(localcluster.RoleStorage)
+	require.NoError(t, f.KillNodes(f.Nodes))
+	f.restoreOnLastNode(backupPath)
+	f.startNodes(storage[1:])
+	f.waitUntil("two storage nodes use the restored metadata", func() bool {
+		rows := f.listNodes()
+		return rows["storage1"].Up && rows["storage2"].Up
+	})
+	require.NoError(t, f.KillNodes(f.getNode("meta2")))
+	f.startNodes(slices.Concat(lost, storage[:1]))
+	f.setAdminAddress(lost[0])
+	f.waitUntil("storage0 uses the lost metadata", func() bool { return f.listNodes()["storage0"].Up })
+	result := f.RunCommand("ls", "/data")
+	require.Empty(t, result.Stdout)
+	require.Contains(t, result.Stderr, "was replaced by the restore")
 }
 
 // The control group is on the first three nodes.

@@ -80,6 +80,9 @@ func (l *leader) adoptCluster(
 			},
 		})
 	}
+	if err == nil {
+		l.replacement.hasRestored.Store(true)
+	}
 	return &controlpb.AdoptClusterResponse{}, err
 }
 

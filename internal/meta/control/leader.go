@@ -52,6 +52,8 @@ type leader struct {
 	links *linkMonitor
 	load  leaderLoad
 
+	replacement replacementCheck
+
 	edits chan pendingEdit
 	// Senders on sessionEnded and gcRequests do not block. gcRequests carries a
 	// retention, and has no buffer, so that a request ends with its caller.
@@ -166,6 +168,7 @@ func (l *leader) runTicks() {
 			continue
 		}
 		l.elapsed.Add(int64(tickInterval))
+		l.replacement.observeHealth(l.getHealth(), l.getElapsed())
 		l.sessions.updateLateness(l.state.listLiveSessions(), l.getElapsed())
 		l.logFailure("expire sessions", l.expireSessions())
 	}

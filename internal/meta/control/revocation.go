@@ -119,12 +119,11 @@ func (l *leader) mayLackRevocations() bool {
 	return l.getMap().CheckUnused() == nil || len(l.listUnregisteredNodes()) > 0
 }
 
-// checkTokenOrigin refuses a join with a token that a lost cluster may have revoked. A token without
-// an origin may predate this cluster's first start, so it admits the roles whose revocation can follow later.
+// checkTokenOrigin refuses a join with a token that a lost cluster may have revoked. That includes a token
+// without an origin, which nothing ties to this life of the metadata.
 func (l *leader) checkTokenOrigin(joining *controlpb.CertificateRecord) error {
 	origin := pki.GetTokenOrigin(joining.Token)
-	isPrivileged := joining.Role == pki.RoleMeta.String() || joining.Role == pki.RoleAdmin.String()
-	if !strings.HasPrefix(l.getMap().GetBootstrapID(), origin) || origin == "" && isPrivileged {
+	if !strings.HasPrefix(l.getMap().GetBootstrapID(), origin) || origin == "" {
 		return fserr.New(fserr.Denied, "%s may have been revoked before these metadata nodes started empty; "+
 			"create another with 'vulcan token'", joining.Token)
 	}
@@ -132,7 +131,7 @@ func (l *leader) checkTokenOrigin(joining *controlpb.CertificateRecord) error {
 }
 
 // mergeLostRevocations revokes names that a lost cluster had revoked. It also revokes whoever
-// checkTokenOrigin has admitted with such a token.
+// has joined with such a token, as release 0.5.0 allowed.
 func (l *leader) mergeLostRevocations(ctx context.Context, names []string) error {
 	if len(names) == 0 {
 		return nil

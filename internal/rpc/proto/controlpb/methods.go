@@ -62,6 +62,11 @@ var AllowBootstrap = rpc.NewMethod[AllowBootstrapRequest, AllowBootstrapResponse
 // AnnounceMap is served by every metadata node. It has no effect on one without a map. Release 0.4.0 lacks it.
 var AnnounceMap = rpc.NewMethod[ClusterMap, GetMapResponse](460, "control.AnnounceMap", pki.RoleMeta)
 
+// GetMetadataRecord is served by every storage node, also to callers of another restore. It returns the header and
+// the metadata nodes of the newest map that the node has ever had.
+var GetMetadataRecord = rpc.NewMethod[GetMapRequest, GetMapResponse](
+	470, "control.GetMetadataRecord", pki.RoleAdmin|pki.RoleMeta).CheckingClusterItself()
+
 // BuildMarks is served by the leader of a shard.
 var BuildMarks = rpc.NewMethod[BuildMarksRequest, BuildMarksResponse](601, "gc.BuildMarks", pki.RoleMeta)
 

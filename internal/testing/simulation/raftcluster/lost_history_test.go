@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func TestN6LongerLostHistoryStopsGCAfterItsNodeStops(t *testing.T) {
@@ -83,19 +82,17 @@ func TestN6ReplacedReplicaDoesNotContinueItsGroup(t *testing.T) {
 	})
 }
 
+// No replica can know of the stopped successor. Meanwhile, controlclient.DeclareLost refuses the declaration.
 func TestN6ReplacedReplicaWaitsForItsStoppedSuccessor(t *testing.T) {
-	var reportsLoss bool
 	runScript(t, func(s *script) {
 		replaced, successor, lost := s.replaceStoppedNode()
 		successor.crash()
 		s.restartWithEmptyDisks(lost...)
 		replaced.start()
 		s.requireNoLeader()
-		reportsLoss = reportsLoss || len(replaced.host.core.GetWaitStatus().ErasedAddresses) > 0
 		successor.start()
 		s.requireNoLeader()
 		s.declareLost(lost...)
 		s.nodes[0].start()
 	})
-	knownbug.ExpectFailure(t, "quorum-1", reportsLoss, "a replaced replica would continue while its successor is down")
 }
