@@ -1,8 +1,10 @@
 package treerepair_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"testing"
 
@@ -24,6 +26,7 @@ type fixture struct {
 	*namespacetest.Cluster
 	floor     uint64
 	editCount int
+	log       bytes.Buffer
 	// interruptionProbability is the probability that a request with edits fails after a random number of them.
 	interruptionProbability float64
 }
@@ -97,7 +100,8 @@ func (f *fixture) repairTree() {
 	for f.editCount = 0; errors.Is(err, errInterrupted); {
 		f.floor += 1 << 32
 		f.advanceEpoch(&namespacepb.AdvanceEpochRequest{Epoch: f.floor, InodeCounterFloor: f.floor})
-		err = treerepair.Run(f.T.Context(), f, f.floor, slog.New(slog.NewTextHandler(f.T.Output(), nil)))
+		logger := slog.New(slog.NewTextHandler(io.MultiWriter(f.T.Output(), &f.log), nil))
+		err = treerepair.Run(f.T.Context(), f, f.floor, logger)
 	}
 	require.NoError(f.T, err)
 	f.CheckStructure()

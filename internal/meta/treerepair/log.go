@@ -21,6 +21,7 @@ func (t *tree) logChanges(logger *slog.Logger) {
 			addedPaths = append(addedPaths, t.formatPath(key))
 		}
 	}
+	t.logAmbiguousNames(logger)
 	slices.Sort(removedPaths)
 	slices.Sort(addedPaths)
 	for paths := range slices.Chunk(removedPaths, pathsPerRecord) {
@@ -28,6 +29,22 @@ func (t *tree) logChanges(logger *slog.Logger) {
 	}
 	for paths := range slices.Chunk(addedPaths, pathsPerRecord) {
 		logger.Warn("the repair of the tree adds names", "paths", paths)
+	}
+}
+
+// logAmbiguousNames names each linked file that keeps more names than its link count, because any may be the right one.
+func (t *tree) logAmbiguousNames(logger *slog.Logger) {
+	var ambiguousPaths []string
+	for _, file := range t.listInodes() {
+		if linkCount := int(file.attributes.GetLinkCount()); linkCount > 0 && len(file.names) > linkCount {
+			for _, kept := range file.names {
+				ambiguousPaths = append(ambiguousPaths, t.formatPath(kept.key))
+			}
+		}
+	}
+	for paths := range slices.Chunk(ambiguousPaths, pathsPerRecord) {
+		logger.Warn("the repair of the tree keeps hard links of which a lost commit has removed some; "+
+			"remove the obsolete names", "paths", paths)
 	}
 }
 

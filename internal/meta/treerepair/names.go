@@ -115,12 +115,10 @@ func (t *tree) isPartialChange(newer *name, olderNames []*name) bool {
 
 // mayBeEarlyLink reports whether origin may be a hard link from before Format4, which first recorded the source
 // directory of a link and the removal of one. A rename within a directory looks the same once its source has left
-// history, which is not before the file's first name has.
+// history. Keeping both names is then wrong for the rename, but removing one could cost the link its only right name.
 func (t *tree) mayBeEarlyLink(origin *name) bool {
-	target := origin.target
-	isLocal := func(former *name) bool { return t.shareShard(former.owner, target.number) }
-	return origin.sourceDirectory == 0 && (target.attributes.LinkCount > 1 ||
-		target.attributes.CtimeNs > origin.startNs && slices.ContainsFunc(target.formerNames, isLocal))
+	attributes := origin.target.attributes
+	return origin.sourceDirectory == 0 && (attributes.LinkCount > 1 || attributes.CtimeNs > origin.startNs)
 }
 
 func (t *tree) shareShard(a, b uint64) bool {
@@ -160,14 +158,25 @@ func (t *tree) restoreMissingNames(target *inode) {
 		startTimes[known.startNs] = true
 	}
 	for _, former := range slices.Backward(target.formerNames) {
-		if len(target.names) < int(attributes.LinkCount) && former.cause == causeRenamed &&
-			!startTimes[former.endNs] && t.getInode(former.key.directory).attributes != nil {
+		if former.cause == causeRenamed && !startTimes[former.endNs] &&
+			t.getInode(former.key.directory).attributes != nil &&
+			(len(target.names) < int(attributes.LinkCount) || t.mayHideLostDestination(former)) {
 			t.addName(former.key, target)
 		}
 	}
 	if !target.isLinked() && !t.isReplaced(target) {
 		t.restoreLastName(target)
 	}
+}
+
+// mayHideLostDestination reports whether the link count of a file can count a name whose removal is lost
+// in place of the lost destination of the rename that ended source.
+func (t *tree) mayHideLostDestination(source *name) bool {
+	target := source.target
+	return target.hasRemovedHardLink && len(target.names) == int(target.attributes.LinkCount) &&
+		slices.ContainsFunc(target.names, func(other *name) bool {
+			return other.owner != 0 && !t.shareShard(other.owner, target.number) && other.startNs < source.endNs
+		})
 }
 
 // isReplaced reports whether a rename onto the last name of target has survived, except on the shard of target.

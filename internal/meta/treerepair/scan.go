@@ -55,9 +55,10 @@ func scanTree(ctx context.Context, shards Shards) (*tree, error) {
 	return t, s.err
 }
 
-// findUnbalancedFiles returns the files whose link count is not the number of their entries. It loads the directories.
+// findUnbalancedFiles returns the files whose link count is not the number of their entries, and those
+// in which a lost removal of a hard link can hide that. It loads the directories.
 func (s *scanner) findUnbalancedFiles(ctx context.Context, t *tree) map[uint64]bool {
-	balances := make(map[uint64]int64)
+	balances, unbalanced := make(map[uint64]int64), make(map[uint64]bool)
 	addLinks := func(number uint64, count int64) {
 		if balances[number] += count; balances[number] == 0 {
 			delete(balances, number)
@@ -70,6 +71,9 @@ func (s *scanner) findUnbalancedFiles(ctx context.Context, t *tree) map[uint64]b
 				directory.attributes, directory.parent = attributes, scanned.State.Parent
 			} else {
 				addLinks(attributes.Inode, int64(attributes.LinkCount))
+				if scanned.HasRemovedHardLink && attributes.LinkCount > 0 {
+					unbalanced[attributes.Inode] = true
+				}
 			}
 		})
 		s.scanSpans(ctx, shard, false, func(_ uint64, stored *namespacepb.NameSpan) {
@@ -78,7 +82,6 @@ func (s *scanner) findUnbalancedFiles(ctx context.Context, t *tree) map[uint64]b
 			}
 		})
 	}
-	unbalanced := make(map[uint64]bool)
 	for number := range balances {
 		unbalanced[number] = true
 	}

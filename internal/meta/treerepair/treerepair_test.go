@@ -13,7 +13,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // scenario has the root on Shards[0], and the directories a, b and c on the next three shards.
@@ -194,7 +193,7 @@ func TestLostUnlinkOfFormat2WithoutHistoryKeepsTheOtherLink(t *testing.T) {
 	s := newScenarioWithFormat(t, version.Format2)
 	s.advanceEpoch(&namespacepb.AdvanceEpochRequest{Epoch: s.Shards[0].Machine.GetShardRecord().Epoch + 1})
 	s.reclaimHistory()
-	knownbug.ExpectFailure(t, "recovery-1", !s.loseUnlink(), "the file keeps only its removed name")
+	require.True(t, s.loseUnlink())
 }
 
 func TestLostUnlinkKeepsAllOtherLinks(t *testing.T) {
@@ -273,10 +272,11 @@ func TestLostRenameAfterALostUnlinkIsUndone(t *testing.T) {
 	})
 	paths := s.listPaths()
 	require.Contains(t, paths, "/b/first")
-	knownbug.ExpectFailure(t, "restarts-4", paths["/a/local"] == 0, "the file has neither name of the rename")
+	require.Equal(t, paths["/b/first"], paths["/a/local"])
 }
 
-func TestPartlyLostRenameBeforeAChmodKeepsOneName(t *testing.T) {
+// A link of /c/second whose removal is lost leaves the same records, and has the other name as its only one.
+func TestPartlyLostRenameBeforeAChmodKeepsAndReportsBothNames(t *testing.T) {
 	s := newScenario(t)
 	file, mode := s.listPaths()["/a/local"], uint32(0o600)
 	s.linkFile(s.a, "local", s.b, "first")
@@ -287,6 +287,6 @@ func TestPartlyLostRenameBeforeAChmodKeepsOneName(t *testing.T) {
 		s.client.Mutate(&namespacepb.SetAttributes{Inode: file, Changes: &namespacepb.AttributeChanges{Mode: &mode}})
 	})
 	paths := s.listPaths()
-	hasBothNames := paths["/b/first"] == file && paths["/c/second"] == file
-	knownbug.ExpectFailure(t, "restarts-4", hasBothNames, "the file has both names of the rename")
+	require.Subset(t, paths, map[string]uint64{"/b/first": file, "/c/second": file})
+	require.Contains(t, s.log.String(), `remove the obsolete names" paths="[/b/first /c/second]"`)
 }
