@@ -49,6 +49,14 @@ func resolveBackupPath(path string) (string, error) {
 	return filepath.EvalSymlinks(path)
 }
 
+// backupOutput is a backupfile.Output whose Writer writes to file.
+type backupOutput struct {
+	io.Writer
+	file *os.File
+}
+
+func (o backupOutput) Sync() error { return o.file.Sync() }
+
 func newBackupCreateCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "create FILE",
@@ -66,8 +74,9 @@ the cluster keeps the backup's blocks until 'vulcan backup release'.`,
 				var summary backupfile.Summary
 				bar := newProgressBar("Writing", -1, progressbar.OptionShowBytes(true))
 				isCreated := false
-				err := durablefile.WriteWith(path, 0o600, func(file io.Writer) (err error) {
-					summary, err = backupfile.Create(command.Context(), client, io.MultiWriter(file, bar))
+				err := durablefile.WriteWith(path, 0o600, func(file *os.File) (err error) {
+					output := backupOutput{io.MultiWriter(file, bar), file}
+					summary, err = backupfile.Create(command.Context(), client, output)
 					isCreated = err == nil
 					return err
 				})

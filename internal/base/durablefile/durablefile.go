@@ -5,7 +5,6 @@ package durablefile
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,14 +17,14 @@ var ErrNameNotDurable = errors.New("the new file may not survive a power loss")
 
 // Write replaces the file at path with contents.
 func Write(path string, contents []byte, permissions fs.FileMode) error {
-	return WriteWith(path, permissions, func(writer io.Writer) error {
-		_, err := writer.Write(contents)
+	return WriteWith(path, permissions, func(file *os.File) error {
+		_, err := file.Write(contents)
 		return err
 	})
 }
 
 // WriteWith replaces the file at path with the output of write, unless that fails.
-func WriteWith(path string, permissions fs.FileMode, write func(io.Writer) error) error {
+func WriteWith(path string, permissions fs.FileMode, write func(*os.File) error) error {
 	directoryPath := filepath.Dir(path)
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directoryPath),
 		renameio.WithPermissions(permissions))
@@ -33,7 +32,7 @@ func WriteWith(path string, permissions fs.FileMode, write func(io.Writer) error
 		return err
 	}
 	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file of a failed write.
-	if err := write(file); err != nil {
+	if err := write(file.File); err != nil {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {

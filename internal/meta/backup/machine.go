@@ -117,16 +117,24 @@ func (m *machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	case *backuppb.Command_AddMarks:
 		return nil, m.addMarks(batch, action.AddMarks)
 	case *backuppb.Command_Release:
-		start := m.makeBackupKey(marksTag, action.Release)
-		return nil, errors.Join(
-			batch.Delete(m.makeBackupKey(backupTag, action.Release), nil),
-			batch.DeleteRange(start, append(slices.Clip(start), endTag), nil),
-		)
+		return nil, m.deleteHold(batch, action.Release)
+	case *backuppb.Command_Confirm:
+		return m.applyConfirmation(batch, action.Confirm)
+	case *backuppb.Command_ReleaseAbandoned:
+		return m.releaseAbandonedHold(batch, action.ReleaseAbandoned)
 	case *backuppb.Command_Restore:
 		return m.applyRestoreStep(batch, action.Restore)
 	}
 	return nil, fmt.Errorf("backup command %d of shard %d has an action that this release does not know",
 		index, m.group.GetID())
+}
+
+func (m *machine) deleteHold(batch *pebble.Batch, backupID uint64) error {
+	start := m.makeBackupKey(marksTag, backupID)
+	return errors.Join(
+		batch.Delete(m.makeBackupKey(backupTag, backupID), nil),
+		batch.DeleteRange(start, append(slices.Clip(start), endTag), nil),
+	)
 }
 
 func (m *machine) addMarks(batch *pebble.Batch, chunk *backuppb.MarkChunk) error {

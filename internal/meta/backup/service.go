@@ -49,6 +49,7 @@ func NewService(options Options) *Service {
 	backuppb.Read.Handle(server, s.readPage)
 	backuppb.List.Handle(server, s.listBackups)
 	backuppb.Release.Handle(server, s.releaseBackup)
+	backuppb.Confirm.Handle(server, s.confirmBackup)
 	backuppb.Restore.Handle(server, s.restoreShard)
 	return s
 }
@@ -256,9 +257,11 @@ func (s *Service) releaseBackup(
 		current.cancel()
 		<-current.held
 	}
-	return &backuppb.ReleaseResponse{}, proposeCommand(ctx, m.group, term, &backuppb.Command{
-		Action: &backuppb.Command_Release{Release: request.BackupId},
-	})
+	command := &backuppb.Command{Action: &backuppb.Command_Release{Release: request.BackupId}}
+	if request.IsAbandoned {
+		command.Action = &backuppb.Command_ReleaseAbandoned{ReleaseAbandoned: request.BackupId}
+	}
+	return &backuppb.ReleaseResponse{}, proposeCommand(ctx, m.group, term, command)
 }
 
 func (s *Service) restoreShard(ctx context.Context, step *backuppb.RestoreStep) (*backuppb.RestoreResponse, error) {
@@ -283,7 +286,8 @@ func (s *Service) restoreShard(ctx context.Context, step *backuppb.RestoreStep) 
 	})
 }
 
-// markInheritedBackups sets IsInherited in the backups of page other than restoredID.
+// markInheritedBackups sets IsInherited in the backups of page other than restoredID. It confirms
+// all of them, because a file is written before the confirmation of its backup.
 func markInheritedBackups(page *backuppb.Page, restoredID uint64) (err error) {
 	for index, key := range page.GetKeys() {
 		if key[0] != backupTag {
@@ -293,7 +297,7 @@ func markInheritedBackups(page *backuppb.Page, restoredID uint64) (err error) {
 		if err := backup.UnmarshalVT(page.Values[index]); err != nil {
 			return err
 		}
-		backup.IsInherited = backup.Id != restoredID
+		backup.IsInherited, backup.CreatorSession = backup.Id != restoredID, 0
 		if page.Values[index], err = backup.MarshalVT(); err != nil {
 			return err
 		}

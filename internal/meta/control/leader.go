@@ -96,6 +96,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		l.runCollector,
 		l.runUsageAggregation,
 		l.runQuotaCleanup,
+		l.runBackupCleanup,
 		l.runBalancer,
 		l.runUpgrade,
 		l.runRecoveries,

@@ -64,14 +64,16 @@ func (l *leader) recoverCluster(ctx context.Context) error {
 	// A heartbeat may predate the last recovery, so these responses decide whether another is needed.
 	clusterMap, needsRecovery := l.getMap(), make([]bool, groupCount)
 	needsRecovery[ids.ControlGroup] = l.checkRecovered() != nil
+	hasLostCommits := make([]bool, l.shards.Count())
 	// The generations are read first, so that a loss during the later steps causes another recovery.
 	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		request := &namespacepb.AdvanceEpochRequest{Group: uint32(shard)}
 		response, err := leaderclient.Call(ctx, l.shards.client.Router(), shard, namespacepb.AdvanceEpoch, request)
 		epochs[shard], generations[shard] = response.GetEpoch(), multiraft.GetGeneration(response.GetTerm())
+		hasLostCommits[shard-1] = clusterMap.NeedsRecovery(
+			uint32(shard), generations[shard], response.GetInodeCounterFloor())
 		// A backup can have a shard under repair, and is imported before storage nodes register.
-		needsRecovery[shard] = response.GetIsUnderRepair() && clusterMap.CheckUnused() != nil ||
-			clusterMap.NeedsRecovery(uint32(shard), generations[shard], response.GetInodeCounterFloor())
+		needsRecovery[shard] = hasLostCommits[shard-1] || response.GetIsUnderRepair() && clusterMap.CheckUnused() != nil
 		return err
 	})
 	if err != nil || !slices.Contains(needsRecovery, true) {
@@ -79,6 +81,9 @@ func (l *leader) recoverCluster(ctx context.Context) error {
 	}
 	// A shard may have lost the entry that raised its format.
 	if err := l.shards.raiseFormat(ctx, l.getMap().GetClusterVersion()); err != nil {
+		return err
+	}
+	if err := l.shards.recoverQuotaLimits(ctx, hasLostCommits); err != nil {
 		return err
 	}
 	floor := max(uint64(time.Now().UnixMilli()), max(slices.Max(epochs), l.getMap().GetVersion())+adoptionMargin)

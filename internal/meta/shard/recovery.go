@@ -26,6 +26,10 @@ func isNeededForRecovery(request any) bool {
 		*namespacepb.ScanInodesRequest, *namespacepb.GetPartitionLayoutRequest, *shardpb.ScanNameSpansRequest,
 		*shardpb.RepairStructureRequest, *shardpb.GetDecisionRequest, *shardpb.ResolveRequest:
 		return true
+	case *namespacepb.GetUsageRequest:
+		return request.IsRecovery
+	case *namespacepb.SetQuotaRequest:
+		return request.IsRecovery
 	case *shardpb.PrepareRequest:
 		return request.Mode == shardpb.PrepareRequest_MODE_FENCE
 	default:

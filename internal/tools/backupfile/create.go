@@ -11,9 +11,11 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 )
 
@@ -34,9 +36,17 @@ type cut struct {
 	indexOffsets []uint64
 }
 
+// Output is the destination of a backup.
+type Output interface {
+	io.Writer
+	// Sync makes the written bytes durable.
+	Sync() error
+}
+
 // Create writes a consistent copy of the running cluster's metadata to output,
 // and holds its blocks until Release. After an error it releases them itself.
-func Create(ctx context.Context, client *controlclient.Client, output io.Writer) (Summary, error) {
+// If the process ends before output is complete, the cluster releases them.
+func Create(ctx context.Context, client *controlclient.Client, output Output) (Summary, error) {
 	if _, err := client.RefreshMap(ctx); err != nil {
 		return Summary{}, err
 	}
@@ -44,13 +54,22 @@ func Create(ctx context.Context, client *controlclient.Client, output io.Writer)
 		// A leader of release 0.3.0 answers Invalid, and accepts a cut at any time.
 		return Summary{}, err
 	}
+	session, err := client.OpenSession(ctx, client.Endpoint().Identity.Name)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer session.Close()
 	for attempt := 0; ; attempt++ {
-		current, err := takeCut(ctx, client, firstCutDelay<<attempt)
+		current, err := takeCut(ctx, client, session.ID(), firstCutDelay<<attempt)
 		canRetry := fserr.Is(err, fserr.Conflict) || fserr.Is(err, fserr.Unavailable)
 		if err == nil {
-			if err = current.writeFile(ctx, client, output); err == nil {
-				return newSummary(current.backup), nil
-			}
+			err = current.writeFile(ctx, client, output)
+		}
+		if err == nil {
+			err = confirmBackup(ctx, client, current.backup)
+		}
+		if err == nil {
+			return newSummary(current.backup), nil
 		}
 		releaseCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 		releaseErr := releaseBackup(releaseCtx, client, current.backup.Id)
@@ -62,11 +81,16 @@ func Create(ctx context.Context, client *controlclient.Client, output io.Writer)
 }
 
 // takeCut returns a cut also with an error, so that the caller can release it.
-func takeCut(ctx context.Context, client *controlclient.Client, delay time.Duration) (*cut, error) {
+func takeCut(
+	ctx context.Context, client *controlclient.Client, session ids.SessionID, delay time.Duration,
+) (*cut, error) {
 	clock, shardCount := client.Endpoint().Clock, len(client.Map().GetShards())
 	current := &cut{
 		backup:    &backuppb.Backup{Id: rand.Uint64(), TimeNanoseconds: clock.Now() + int64(delay)},
 		addresses: make([]string, shardCount), indexOffsets: make([]uint64, shardCount),
+	}
+	if client.Map().Record().GetClusterVersion() >= version.Format5 {
+		current.backup.CreatorSession = uint64(session)
 	}
 	cutTime := time.After(delay)
 	err := client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
@@ -95,7 +119,7 @@ func takeCut(ctx context.Context, client *controlclient.Client, delay time.Durat
 	})
 }
 
-func (c *cut) writeFile(ctx context.Context, client *controlclient.Client, output io.Writer) error {
+func (c *cut) writeFile(ctx context.Context, client *controlclient.Client, output Output) error {
 	// Both are read after the cut, so they cover every block and epoch in it.
 	status, statusErr := client.GetStatus(ctx)
 	clusterMap, mapErr := client.RefreshMap(ctx)
@@ -118,7 +142,7 @@ func (c *cut) writeFile(ctx context.Context, client *controlclient.Client, outpu
 	}
 	err = client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		for afterKey := []byte(nil); ; {
-			callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+			callCtx, cancel := rpc.WithStallTimeout(ctx, callTimeout)
 			request := &backuppb.ReadRequest{ShardId: uint32(shard), BackupId: c.backup.Id, AfterKey: afterKey}
 			page, _, err := backuppb.Read.Call(callCtx, client.Endpoint().Pool, c.addresses[shard-1], request, nil)
 			cancel()
@@ -134,5 +158,5 @@ func (c *cut) writeFile(ctx context.Context, client *controlclient.Client, outpu
 	if err != nil {
 		return err
 	}
-	return compressor.Close()
+	return errors.Join(compressor.Close(), output.Sync())
 }

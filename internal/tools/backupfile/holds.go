@@ -2,7 +2,6 @@ package backupfile
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -28,7 +27,7 @@ type Summary struct {
 
 func newSummary(backup *backuppb.Backup) Summary {
 	return Summary{
-		ID: fmt.Sprintf("%016x", backup.GetId()), Time: time.Unix(0, backup.GetTimeNanoseconds()),
+		ID: backuppb.FormatID(backup.GetId()), Time: time.Unix(0, backup.GetTimeNanoseconds()),
 		IsInherited: backup.GetIsInherited(),
 	}
 }
@@ -39,23 +38,14 @@ func List(ctx context.Context, client *controlclient.Client) ([]Summary, error) 
 	if err != nil {
 		return nil, err
 	}
-	shardBackups := make([][]*backuppb.Backup, len(clusterMap.GetShards()))
-	err = client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		response, err := leaderclient.Call(ctx, client.Router(), shard, backuppb.List,
-			&backuppb.ListRequest{ShardId: uint32(shard)})
-		shardBackups[shard-1] = response.GetBackups()
-		return err
-	})
+	holds, err := client.ListBackupHolds(ctx)
 	if err != nil {
 		return nil, err
 	}
-	shardCounts := make(map[Summary]int)
-	for _, backup := range slices.Concat(shardBackups...) {
-		shardCounts[newSummary(backup)]++
-	}
 	summaries := []Summary{}
-	for summary, shardCount := range shardCounts {
-		summary.IsPartial = shardCount < len(shardBackups)
+	for _, shardHolds := range holds {
+		summary := newSummary(shardHolds[0])
+		summary.IsPartial = len(shardHolds) < len(clusterMap.GetShards())
 		summaries = append(summaries, summary)
 	}
 	slices.SortFunc(summaries, func(a, b Summary) int { return a.Time.Compare(b.Time) })
@@ -83,4 +73,20 @@ func releaseBackup(ctx context.Context, client *controlclient.Client, id uint64)
 		})
 		return err
 	})
+}
+
+// confirmBackup makes the hold of backup outlast its session. The first shard decides against a concurrent release.
+func confirmBackup(ctx context.Context, client *controlclient.Client, backup *backuppb.Backup) error {
+	confirmShard := func(ctx context.Context, shard ids.GroupID) error {
+		request := &backuppb.ConfirmRequest{ShardId: uint32(shard), BackupId: backup.Id}
+		_, err := leaderclient.Call(ctx, client.Router(), shard, backuppb.Confirm, request)
+		return err
+	}
+	if backup.CreatorSession == 0 {
+		return nil
+	}
+	if err := confirmShard(ctx, client.Map().GetShards()[0]); err != nil {
+		return err
+	}
+	return client.ForEachShard(ctx, confirmShard)
 }

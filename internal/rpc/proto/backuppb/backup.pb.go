@@ -33,9 +33,12 @@ type Backup struct {
 	TimeNanoseconds int64 `protobuf:"fixed64,2,opt,name=time_nanoseconds,json=timeNanoseconds,proto3" json:"time_nanoseconds,omitempty"`
 	// The hold came with the restore of a later backup. The lost cluster may have released it, and
 	// deleted its blocks.
-	IsInherited   bool `protobuf:"varint,3,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsInherited bool `protobuf:"varint,3,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	// Format 5: the session of the command, until that confirms the backup. The control leader releases a
+	// backup whose session has ended, unless any shard has its confirmation.
+	CreatorSession uint64 `protobuf:"varint,4,opt,name=creator_session,json=creatorSession,proto3" json:"creator_session,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Backup) Reset() {
@@ -87,6 +90,13 @@ func (x *Backup) GetIsInherited() bool {
 		return x.IsInherited
 	}
 	return false
+}
+
+func (x *Backup) GetCreatorSession() uint64 {
+	if x != nil {
+		return x.CreatorSession
+	}
+	return 0
 }
 
 // PrepareRequest makes a shard's leader take a snapshot as soon as its clock
@@ -508,9 +518,11 @@ func (x *ListResponse) GetBackups() []*Backup {
 
 // ReleaseRequest drops a backup's snapshot and marks.
 type ReleaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	BackupId      uint64                 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ShardId  uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	BackupId uint64                 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// Format 5: the call fails with Conflict if the backup is confirmed.
+	IsAbandoned   bool `protobuf:"varint,3,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +571,13 @@ func (x *ReleaseRequest) GetBackupId() uint64 {
 	return 0
 }
 
+func (x *ReleaseRequest) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
+}
+
 type ReleaseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -595,6 +614,95 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 	return file_backuppb_backup_proto_rawDescGZIP(), []int{10}
 }
 
+// ConfirmRequest clears Backup.creator_session. It fails with Conflict if the backup was released. It needs format 5.
+type ConfirmRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	BackupId      uint64                 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRequest) Reset() {
+	*x = ConfirmRequest{}
+	mi := &file_backuppb_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRequest) ProtoMessage() {}
+
+func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backuppb_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmRequest) Descriptor() ([]byte, []int) {
+	return file_backuppb_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ConfirmRequest) GetShardId() uint32 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ConfirmRequest) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+type ConfirmResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmResponse) Reset() {
+	*x = ConfirmResponse{}
+	mi := &file_backuppb_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmResponse) ProtoMessage() {}
+
+func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backuppb_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmResponse) Descriptor() ([]byte, []int) {
+	return file_backuppb_backup_proto_rawDescGZIP(), []int{12}
+}
+
 // RestoreStep is one step of replacing a shard's state. Steps are numbered from
 // 0, which clears the shard, and a repeated step has no effect. Every shard
 // completes one kind of step before any begins the next kind.
@@ -621,7 +729,7 @@ type RestoreStep struct {
 
 func (x *RestoreStep) Reset() {
 	*x = RestoreStep{}
-	mi := &file_backuppb_backup_proto_msgTypes[11]
+	mi := &file_backuppb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +741,7 @@ func (x *RestoreStep) String() string {
 func (*RestoreStep) ProtoMessage() {}
 
 func (x *RestoreStep) ProtoReflect() protoreflect.Message {
-	mi := &file_backuppb_backup_proto_msgTypes[11]
+	mi := &file_backuppb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +754,7 @@ func (x *RestoreStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStep.ProtoReflect.Descriptor instead.
 func (*RestoreStep) Descriptor() ([]byte, []int) {
-	return file_backuppb_backup_proto_rawDescGZIP(), []int{11}
+	return file_backuppb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreStep) GetShardId() uint32 {
@@ -766,7 +874,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_backuppb_backup_proto_msgTypes[12]
+	mi := &file_backuppb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +886,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backuppb_backup_proto_msgTypes[12]
+	mi := &file_backuppb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +899,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_backuppb_backup_proto_rawDescGZIP(), []int{12}
+	return file_backuppb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 // RestoreState is stored by a shard that is being restored, or was.
@@ -810,7 +918,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_backuppb_backup_proto_msgTypes[13]
+	mi := &file_backuppb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +930,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_backuppb_backup_proto_msgTypes[13]
+	mi := &file_backuppb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +943,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_backuppb_backup_proto_rawDescGZIP(), []int{13}
+	return file_backuppb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreState) GetRestoreId() uint64 {
@@ -881,6 +989,8 @@ type Command struct {
 	//	*Command_AddMarks
 	//	*Command_Release
 	//	*Command_Restore
+	//	*Command_Confirm
+	//	*Command_ReleaseAbandoned
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -888,7 +998,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_backuppb_backup_proto_msgTypes[14]
+	mi := &file_backuppb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1010,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_backuppb_backup_proto_msgTypes[14]
+	mi := &file_backuppb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1023,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_backuppb_backup_proto_rawDescGZIP(), []int{14}
+	return file_backuppb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Command) GetAction() isCommand_Action {
@@ -950,6 +1060,24 @@ func (x *Command) GetRestore() *RestoreStep {
 	return nil
 }
 
+func (x *Command) GetConfirm() uint64 {
+	if x != nil {
+		if x, ok := x.Action.(*Command_Confirm); ok {
+			return x.Confirm
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetReleaseAbandoned() uint64 {
+	if x != nil {
+		if x, ok := x.Action.(*Command_ReleaseAbandoned); ok {
+			return x.ReleaseAbandoned
+		}
+	}
+	return 0
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -966,11 +1094,24 @@ type Command_Restore struct {
 	Restore *RestoreStep `protobuf:"bytes,3,opt,name=restore,proto3,oneof"`
 }
 
+type Command_Confirm struct {
+	// These two need format 5.
+	Confirm uint64 `protobuf:"fixed64,4,opt,name=confirm,proto3,oneof"`
+}
+
+type Command_ReleaseAbandoned struct {
+	ReleaseAbandoned uint64 `protobuf:"fixed64,5,opt,name=release_abandoned,json=releaseAbandoned,proto3,oneof"`
+}
+
 func (*Command_AddMarks) isCommand_Action() {}
 
 func (*Command_Release) isCommand_Action() {}
 
 func (*Command_Restore) isCommand_Action() {}
+
+func (*Command_Confirm) isCommand_Action() {}
+
+func (*Command_ReleaseAbandoned) isCommand_Action() {}
 
 type MarkChunk struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -984,7 +1125,7 @@ type MarkChunk struct {
 
 func (x *MarkChunk) Reset() {
 	*x = MarkChunk{}
-	mi := &file_backuppb_backup_proto_msgTypes[15]
+	mi := &file_backuppb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1137,7 @@ func (x *MarkChunk) String() string {
 func (*MarkChunk) ProtoMessage() {}
 
 func (x *MarkChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_backuppb_backup_proto_msgTypes[15]
+	mi := &file_backuppb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1150,7 @@ func (x *MarkChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkChunk.ProtoReflect.Descriptor instead.
 func (*MarkChunk) Descriptor() ([]byte, []int) {
-	return file_backuppb_backup_proto_rawDescGZIP(), []int{15}
+	return file_backuppb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkChunk) GetBackup() *Backup {
@@ -1049,7 +1190,7 @@ type FileHeader struct {
 
 func (x *FileHeader) Reset() {
 	*x = FileHeader{}
-	mi := &file_backuppb_backup_proto_msgTypes[16]
+	mi := &file_backuppb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1202,7 @@ func (x *FileHeader) String() string {
 func (*FileHeader) ProtoMessage() {}
 
 func (x *FileHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_backuppb_backup_proto_msgTypes[16]
+	mi := &file_backuppb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1215,7 @@ func (x *FileHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileHeader.ProtoReflect.Descriptor instead.
 func (*FileHeader) Descriptor() ([]byte, []int) {
-	return file_backuppb_backup_proto_rawDescGZIP(), []int{16}
+	return file_backuppb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FileHeader) GetFormatVersion() uint32 {
@@ -1123,11 +1264,12 @@ var File_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15backuppb/backup.proto\x12\rvulcan.backup\x1a\x1ccontrolpb/certificates.proto\x1a\x13controlpb/map.proto\"f\n" +
+	"\x15backuppb/backup.proto\x12\rvulcan.backup\x1a\x1ccontrolpb/certificates.proto\x1a\x13controlpb/map.proto\"\x8f\x01\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
 	"\x10time_nanoseconds\x18\x02 \x01(\x10R\x0ftimeNanoseconds\x12!\n" +
-	"\fis_inherited\x18\x03 \x01(\bR\visInherited\"Z\n" +
+	"\fis_inherited\x18\x03 \x01(\bR\visInherited\x12'\n" +
+	"\x0fcreator_session\x18\x04 \x01(\x04R\x0ecreatorSession\"Z\n" +
 	"\x0ePrepareRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12-\n" +
 	"\x06backup\x18\x02 \x01(\v2\x15.vulcan.backup.BackupR\x06backup\"+\n" +
@@ -1150,11 +1292,16 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\vListRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\"?\n" +
 	"\fListResponse\x12/\n" +
-	"\abackups\x18\x01 \x03(\v2\x15.vulcan.backup.BackupR\abackups\"H\n" +
+	"\abackups\x18\x01 \x03(\v2\x15.vulcan.backup.BackupR\abackups\"k\n" +
 	"\x0eReleaseRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
+	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12!\n" +
+	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"\x11\n" +
+	"\x0fReleaseResponse\"H\n" +
+	"\x0eConfirmRequest\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\"\x11\n" +
-	"\x0fReleaseResponse\"\x9d\x02\n" +
+	"\x0fConfirmResponse\"\x9d\x02\n" +
 	"\vRestoreStep\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1174,11 +1321,13 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12!\n" +
 	"\fis_importing\x18\x03 \x01(\bR\visImporting\x12!\n" +
 	"\findex_offset\x18\x04 \x01(\x04R\vindexOffset\x12\x18\n" +
-	"\aattempt\x18\x05 \x01(\x04R\aattempt\"\xa0\x01\n" +
+	"\aattempt\x18\x05 \x01(\x04R\aattempt\"\xeb\x01\n" +
 	"\aCommand\x127\n" +
 	"\tadd_marks\x18\x01 \x01(\v2\x18.vulcan.backup.MarkChunkH\x00R\baddMarks\x12\x1a\n" +
 	"\arelease\x18\x02 \x01(\x06H\x00R\arelease\x126\n" +
-	"\arestore\x18\x03 \x01(\v2\x1a.vulcan.backup.RestoreStepH\x00R\arestoreB\b\n" +
+	"\arestore\x18\x03 \x01(\v2\x1a.vulcan.backup.RestoreStepH\x00R\arestore\x12\x1a\n" +
+	"\aconfirm\x18\x04 \x01(\x06H\x00R\aconfirm\x12-\n" +
+	"\x11release_abandoned\x18\x05 \x01(\x06H\x00R\x10releaseAbandonedB\b\n" +
 	"\x06action\"f\n" +
 	"\tMarkChunk\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.vulcan.backup.BackupR\x06backup\x12\x14\n" +
@@ -1205,7 +1354,7 @@ func file_backuppb_backup_proto_rawDescGZIP() []byte {
 	return file_backuppb_backup_proto_rawDescData
 }
 
-var file_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_backuppb_backup_proto_goTypes = []any{
 	(*Backup)(nil),                      // 0: vulcan.backup.Backup
 	(*PrepareRequest)(nil),              // 1: vulcan.backup.PrepareRequest
@@ -1218,25 +1367,27 @@ var file_backuppb_backup_proto_goTypes = []any{
 	(*ListResponse)(nil),                // 8: vulcan.backup.ListResponse
 	(*ReleaseRequest)(nil),              // 9: vulcan.backup.ReleaseRequest
 	(*ReleaseResponse)(nil),             // 10: vulcan.backup.ReleaseResponse
-	(*RestoreStep)(nil),                 // 11: vulcan.backup.RestoreStep
-	(*RestoreResponse)(nil),             // 12: vulcan.backup.RestoreResponse
-	(*RestoreState)(nil),                // 13: vulcan.backup.RestoreState
-	(*Command)(nil),                     // 14: vulcan.backup.Command
-	(*MarkChunk)(nil),                   // 15: vulcan.backup.MarkChunk
-	(*FileHeader)(nil),                  // 16: vulcan.backup.FileHeader
-	(*controlpb.ClusterMap)(nil),        // 17: vulcan.control.ClusterMap
-	(*controlpb.CertificateRecord)(nil), // 18: vulcan.control.CertificateRecord
+	(*ConfirmRequest)(nil),              // 11: vulcan.backup.ConfirmRequest
+	(*ConfirmResponse)(nil),             // 12: vulcan.backup.ConfirmResponse
+	(*RestoreStep)(nil),                 // 13: vulcan.backup.RestoreStep
+	(*RestoreResponse)(nil),             // 14: vulcan.backup.RestoreResponse
+	(*RestoreState)(nil),                // 15: vulcan.backup.RestoreState
+	(*Command)(nil),                     // 16: vulcan.backup.Command
+	(*MarkChunk)(nil),                   // 17: vulcan.backup.MarkChunk
+	(*FileHeader)(nil),                  // 18: vulcan.backup.FileHeader
+	(*controlpb.ClusterMap)(nil),        // 19: vulcan.control.ClusterMap
+	(*controlpb.CertificateRecord)(nil), // 20: vulcan.control.CertificateRecord
 }
 var file_backuppb_backup_proto_depIdxs = []int32{
 	0,  // 0: vulcan.backup.PrepareRequest.backup:type_name -> vulcan.backup.Backup
 	0,  // 1: vulcan.backup.ListResponse.backups:type_name -> vulcan.backup.Backup
 	6,  // 2: vulcan.backup.RestoreStep.write:type_name -> vulcan.backup.Page
-	15, // 3: vulcan.backup.Command.add_marks:type_name -> vulcan.backup.MarkChunk
-	11, // 4: vulcan.backup.Command.restore:type_name -> vulcan.backup.RestoreStep
+	17, // 3: vulcan.backup.Command.add_marks:type_name -> vulcan.backup.MarkChunk
+	13, // 4: vulcan.backup.Command.restore:type_name -> vulcan.backup.RestoreStep
 	0,  // 5: vulcan.backup.MarkChunk.backup:type_name -> vulcan.backup.Backup
 	0,  // 6: vulcan.backup.FileHeader.backup:type_name -> vulcan.backup.Backup
-	17, // 7: vulcan.backup.FileHeader.map:type_name -> vulcan.control.ClusterMap
-	18, // 8: vulcan.backup.FileHeader.certificates:type_name -> vulcan.control.CertificateRecord
+	19, // 7: vulcan.backup.FileHeader.map:type_name -> vulcan.control.ClusterMap
+	20, // 8: vulcan.backup.FileHeader.certificates:type_name -> vulcan.control.CertificateRecord
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1249,16 +1400,18 @@ func file_backuppb_backup_proto_init() {
 	if File_backuppb_backup_proto != nil {
 		return
 	}
-	file_backuppb_backup_proto_msgTypes[11].OneofWrappers = []any{
+	file_backuppb_backup_proto_msgTypes[13].OneofWrappers = []any{
 		(*RestoreStep_Clear)(nil),
 		(*RestoreStep_Write)(nil),
 		(*RestoreStep_Load)(nil),
 		(*RestoreStep_Activate)(nil),
 	}
-	file_backuppb_backup_proto_msgTypes[14].OneofWrappers = []any{
+	file_backuppb_backup_proto_msgTypes[16].OneofWrappers = []any{
 		(*Command_AddMarks)(nil),
 		(*Command_Release)(nil),
 		(*Command_Restore)(nil),
+		(*Command_Confirm)(nil),
+		(*Command_ReleaseAbandoned)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1266,7 +1419,7 @@ func file_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backuppb_backup_proto_rawDesc), len(file_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

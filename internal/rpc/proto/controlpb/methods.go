@@ -65,7 +65,7 @@ var AnnounceMap = rpc.NewMethod[ClusterMap, GetMapResponse](460, "control.Announ
 // GetMetadataRecord is served by every storage node, also to callers of another restore. It returns the header and
 // the metadata nodes of the newest map that the node has ever had.
 var GetMetadataRecord = rpc.NewMethod[GetMapRequest, GetMapResponse](
-	470, "control.GetMetadataRecord", pki.RoleAdmin|pki.RoleMeta).CheckingClusterItself()
+	463, "control.GetMetadataRecord", pki.RoleAdmin|pki.RoleMeta).CheckingClusterItself()
 
 // BuildMarks is served by the leader of a shard.
 var BuildMarks = rpc.NewMethod[BuildMarksRequest, BuildMarksResponse](601, "gc.BuildMarks", pki.RoleMeta)

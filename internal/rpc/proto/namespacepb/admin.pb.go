@@ -1022,6 +1022,8 @@ type SetQuotaRequest struct {
 	KeepInodeLimit bool `protobuf:"varint,6,opt,name=keep_inode_limit,json=keepInodeLimit,proto3" json:"keep_inode_limit,omitempty"`
 	// If present, the call stores this instead of a quota.
 	ProjectChange *ProjectChange `protobuf:"bytes,7,opt,name=project_change,json=projectChange,proto3" json:"project_change,omitempty"`
+	// A shard accepts the request during its recovery from a lost disk.
+	IsRecovery    bool `protobuf:"varint,12,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1107,13 @@ func (x *SetQuotaRequest) GetProjectChange() *ProjectChange {
 	return nil
 }
 
+func (x *SetQuotaRequest) GetIsRecovery() bool {
+	if x != nil {
+		return x.IsRecovery
+	}
+	return false
+}
+
 type SetQuotaResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1146,7 +1155,9 @@ type GetUsageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// If not 0, the response has exactly this project's quota, and no total.
-	Project       uint64 `protobuf:"varint,2,opt,name=project,proto3" json:"project,omitempty"`
+	Project uint64 `protobuf:"varint,2,opt,name=project,proto3" json:"project,omitempty"`
+	// As in SetQuotaRequest.
+	IsRecovery    bool `protobuf:"varint,12,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1204,13 @@ func (x *GetUsageRequest) GetProject() uint64 {
 		return x.Project
 	}
 	return 0
+}
+
+func (x *GetUsageRequest) GetIsRecovery() bool {
+	if x != nil {
+		return x.IsRecovery
+	}
+	return false
 }
 
 type GetUsageResponse struct {
@@ -1324,7 +1342,7 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"localUsage\x12%\n" +
 	"\x0ereserved_bytes\x18\x05 \x01(\x03R\rreservedBytes\x12:\n" +
 	"\fformer_limit\x18\x0f \x01(\v2\x17.vulcan.namespace.UsageR\vformerLimit\x12+\n" +
-	"\x11unavailable_bytes\x18\x10 \x01(\x03R\x10unavailableBytes\"\xbb\x02\n" +
+	"\x11unavailable_bytes\x18\x10 \x01(\x03R\x10unavailableBytes\"\xdc\x02\n" +
 	"\x0fSetQuotaRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
 	"\x05quota\x18\x02 \x01(\v2\x17.vulcan.namespace.QuotaR\x05quota\x12*\n" +
@@ -1333,11 +1351,15 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"keep_limit\x18\x04 \x01(\bR\tkeepLimit\x12&\n" +
 	"\x0fkeep_byte_limit\x18\x05 \x01(\bR\rkeepByteLimit\x12(\n" +
 	"\x10keep_inode_limit\x18\x06 \x01(\bR\x0ekeepInodeLimit\x12F\n" +
-	"\x0eproject_change\x18\a \x01(\v2\x1f.vulcan.namespace.ProjectChangeR\rprojectChange\"\x12\n" +
-	"\x10SetQuotaResponse\"A\n" +
+	"\x0eproject_change\x18\a \x01(\v2\x1f.vulcan.namespace.ProjectChangeR\rprojectChange\x12\x1f\n" +
+	"\vis_recovery\x18\f \x01(\bR\n" +
+	"isRecovery\"\x12\n" +
+	"\x10SetQuotaResponse\"b\n" +
 	"\x0fGetUsageRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
-	"\aproject\x18\x02 \x01(\x04R\aproject\"r\n" +
+	"\aproject\x18\x02 \x01(\x04R\aproject\x12\x1f\n" +
+	"\vis_recovery\x18\f \x01(\bR\n" +
+	"isRecovery\"r\n" +
 	"\x10GetUsageResponse\x12-\n" +
 	"\x05total\x18\x01 \x01(\v2\x17.vulcan.namespace.UsageR\x05total\x12/\n" +
 	"\x06quotas\x18\x02 \x03(\v2\x17.vulcan.namespace.QuotaR\x06quotasB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"

@@ -357,6 +357,7 @@ func (m *SetQuotaRequest) CloneVT() *SetQuotaRequest {
 	r.KeepByteLimit = m.KeepByteLimit
 	r.KeepInodeLimit = m.KeepInodeLimit
 	r.ProjectChange = m.ProjectChange.CloneVT()
+	r.IsRecovery = m.IsRecovery
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -391,6 +392,7 @@ func (m *GetUsageRequest) CloneVT() *GetUsageRequest {
 	r := new(GetUsageRequest)
 	r.Group = m.Group
 	r.Project = m.Project
+	r.IsRecovery = m.IsRecovery
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -877,6 +879,9 @@ func (this *SetQuotaRequest) EqualVT(that *SetQuotaRequest) bool {
 	if !this.ProjectChange.EqualVT(that.ProjectChange) {
 		return false
 	}
+	if this.IsRecovery != that.IsRecovery {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -913,6 +918,9 @@ func (this *GetUsageRequest) EqualVT(that *GetUsageRequest) bool {
 		return false
 	}
 	if this.Project != that.Project {
+		return false
+	}
+	if this.IsRecovery != that.IsRecovery {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1862,6 +1870,16 @@ func (m *SetQuotaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRecovery {
+		i--
+		if m.IsRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ProjectChange != nil {
 		size, err := m.ProjectChange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1992,6 +2010,16 @@ func (m *GetUsageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRecovery {
+		i--
+		if m.IsRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Project != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Project))
@@ -2414,6 +2442,9 @@ func (m *SetQuotaRequest) SizeVT() (n int) {
 		l = m.ProjectChange.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsRecovery {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2439,6 +2470,9 @@ func (m *GetUsageRequest) SizeVT() (n int) {
 	}
 	if m.Project != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Project))
+	}
+	if m.IsRecovery {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4702,6 +4736,26 @@ func (m *SetQuotaRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4842,6 +4896,26 @@ func (m *GetUsageRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
