@@ -81,7 +81,8 @@ func compareIncarnations(own rpc.Incarnation, records []*controlpb.ClusterMap, h
 	case max(heartbeatCount, len(records)-len(replacements)) > len(replacements):
 		return nil
 	case len(replacements) == 0:
-		return fserr.New(fserr.Unavailable, "no storage node confirms that this metadata is current, "+
+		// The caller repeats its call at this node, so its timeout names this cause and not a follower's redirect.
+		return fserr.New(fserr.Overloaded, "no storage node confirms that this metadata is current, "+
 			"so a restore may have replaced it; start the storage nodes")
 	}
 	return fserr.New(fserr.Conflict, "%v; stop these metadata nodes, and list the restored ones in meta_addresses",
