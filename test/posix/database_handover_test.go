@@ -29,7 +29,7 @@ var databaseLockOffsets = map[string]int64{"db-shm": 128, "lock.mdb": 0, "record
 
 // saveSharedMemoryFile saves a new version of a file of databaseLockOffsets.
 func saveSharedMemoryFile(t *testing.T, directory, name string) {
-	magic := map[string]string{"lock.mdb": "\xde\xc0\xef\xbe", "records.tdb": "TDB file\n"}[name]
+	magic := map[string]string{"lock.mdb": "\xde\xc0\xef\xbe", "records.tdb": "TDB file\n", "records": "TDB file\n"}[name]
 	saveFile(t, directory+"/"+name, magic+strings.Repeat(".", kibibyte))
 }
 
@@ -43,35 +43,37 @@ func mapSharedMemory(t *testing.T, file *os.File) []byte {
 }
 
 func testUsersAroundARemoteSaveShareMemory(t *testing.T, f fixture) {
-	for _, name := range []string{"db-shm", "lock.mdb"} {
-		saveSharedMemoryFile(t, f.b, name)
-		early := openFile(t, f.a+"/"+name, os.O_RDWR)
-		saveSharedMemoryFile(t, f.b, name)
-		late := openFile(t, f.a+"/"+name, os.O_RDWR)
-		requireProcessLock(t, early, unix.F_RDLCK, databaseLockOffsets[name], 1)
-		requireProcessLock(t, late, unix.F_RDLCK, databaseLockOffsets[name], 1)
-		earlyMemory, lateMemory := mapSharedMemory(t, early), mapSharedMemory(t, late)
-		earlyMemory[kibibyte-1] = 'A'
-		assert.Equal(t, "A", string(lateMemory[kibibyte-1:]), name)
-	}
-}
-
-func testUserWithSeparatePagesIsRefused(t *testing.T, f fixture) {
-	for name, offset := range databaseLockOffsets {
+	openFile(t, f.a+"/db", os.O_RDWR|os.O_CREATE)
+	for _, name := range []string{"db-shm", "lock.mdb", "records.tdb"} {
 		saveSharedMemoryFile(t, f.b, name)
 		early := openFile(t, f.a+"/"+name, os.O_RDWR)
 		earlyMemory := mapSharedMemory(t, early)
 		saveSharedMemoryFile(t, f.b, name)
 		late := openFile(t, f.a+"/"+name, os.O_RDWR)
-		requireProcessLock(t, early, unix.F_RDLCK, offset, 1)
-		assert.ErrorIs(t, setRangeLock(late, unix.F_OFD_SETLK, unix.F_RDLCK, offset, 1), unix.ESTALE, name)
-
-		reopened := openFile(t, f.a+"/"+name, os.O_RDWR)
-		require.NoError(t, setRangeLock(reopened, unix.F_OFD_SETLK, unix.F_RDLCK, offset, 1), name)
-		reopenedMemory := mapSharedMemory(t, reopened)
+		requireProcessLock(t, early, unix.F_RDLCK, databaseLockOffsets[name], 1)
+		requireProcessLock(t, late, unix.F_RDLCK, databaseLockOffsets[name], 1)
+		lateMemory := mapSharedMemory(t, late)
 		earlyMemory[kibibyte-1] = 'A'
-		assert.Equal(t, "A", string(reopenedMemory[kibibyte-1:]), name)
+		assert.Equal(t, "A", string(lateMemory[kibibyte-1:]), name)
 	}
+}
+
+// Only its first lock identifies a TDB database with this name.
+func testUserWithSeparatePagesIsRefused(t *testing.T, f fixture) {
+	const name = "records"
+	saveSharedMemoryFile(t, f.b, name)
+	early := openFile(t, f.a+"/"+name, os.O_RDWR)
+	earlyMemory := mapSharedMemory(t, early)
+	saveSharedMemoryFile(t, f.b, name)
+	late := openFile(t, f.a+"/"+name, os.O_RDWR)
+	requireProcessLock(t, early, unix.F_RDLCK, 0, 1)
+	assert.ErrorIs(t, setRangeLock(late, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1), unix.ESTALE)
+
+	reopened := openFile(t, f.a+"/"+name, os.O_RDWR)
+	require.NoError(t, setRangeLock(reopened, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
+	reopenedMemory := mapSharedMemory(t, reopened)
+	earlyMemory[kibibyte-1] = 'A'
+	assert.Equal(t, "A", string(reopenedMemory[kibibyte-1:]))
 }
 
 // An open through an O_PATH descriptor gets a node of its own, as one during the takeover of the database does.

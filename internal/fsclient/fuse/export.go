@@ -1,12 +1,13 @@
 package fuse
 
 import (
-	"fmt"
 	"math/rand/v2"
-	"os"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // An NFS server keeps descriptors open across the opens of its clients, so it would
@@ -25,7 +26,7 @@ func (fs *fileSystem) refuseNFSExport(header *fuse.InHeader) error {
 	if header.NodeId != fuse.FUSE_ROOT_ID {
 		return nil
 	}
-	if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", header.Pid)); string(name) != "ganesha.nfsd\n" {
+	if !applications.IsNFSServerCommand(procfs.ReadCommandName(threadID(header.Pid))) {
 		return nil
 	}
 	fs.options.Logger.Warn("refused nfs-ganesha: an NFS export would serve outdated versions", "pid", header.Pid)

@@ -208,7 +208,7 @@ func (fs *fileSystem) selectViewForCall(
 	if call.MayRename() && n.id == tracked.earlierNode || call.MayLink() && !fs.canLinkNode(ctx, n) {
 		view.Release()
 		kind = openfile.AnchorView
-		view, err = fs.selectView(ctx, at, state, openfile.ViewRequest{Kind: kind, Thread: thread})
+		view, err = fs.selectView(ctx, at, state, openfile.ViewRequest{Kind: kind, Thread: thread, NeedsOwnView: true})
 	}
 	return view, kind, err
 }
@@ -220,6 +220,9 @@ func (fs *fileSystem) selectView(
 	file := fs.files.AcquireFile(state)
 	defer file.Release()
 	file.SetName(at.parent.inode.number, at.name)
+	if file.ObserveDirectoryMark(fs.isSharedDirectory(at.parent)) && !request.NeedsOwnView {
+		request.Kind = openfile.CoherentView
+	}
 	request.NewID = fs.lastID.Add(1)
 	return file.SelectView(ctx, request)
 }

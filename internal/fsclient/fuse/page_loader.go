@@ -82,7 +82,7 @@ func (l *pageLoader) isCaller(header *fuse.InHeader) bool {
 // loadPagesAhead notes a READ of pages by the reader h, and queues a batch if it belongs to a shared scan.
 func (fs *fileSystem) loadPagesAhead(n *kernelNode, h *openfile.Handle, input *fuse.ReadIn) {
 	size := h.GetSize()
-	if size < minRetainedBytes || fs.pageLoader.isCaller(&input.InHeader) {
+	if size < minRetainedBytes || fs.pageLoader.isCaller(&input.InHeader) || n.view.IsCoherent() {
 		return
 	}
 	if n.pages.scan.Load() == nil {

@@ -1,8 +1,7 @@
 package fuse
 
 import (
-	"strings"
-
+	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
@@ -16,7 +15,7 @@ type sambaStat struct {
 
 // recordSambaStat follows a GETATTR of n. state may be nil.
 func (fs *fileSystem) recordSambaStat(thread threadID, n *kernelNode, state *metaclient.State) {
-	if !fs.options.IsGateway || !strings.HasPrefix(procfs.ReadCommandName(thread), "smbd") {
+	if !fs.options.IsGateway || !applications.IsSambaCommand(procfs.ReadCommandName(thread)) {
 		return
 	}
 	if tracked := fs.threads.get(thread); tracked.sambaStat.node != n.id {

@@ -64,6 +64,9 @@ func (fs *fileSystem) truncate(
 			return err
 		}
 	}
+	if _, hasHandle := input.GetFh(); !hasHandle && n.view.IsCoherent() {
+		return n.view.TruncateCoherently(ctx, fs.getActor(header, 0), int64(size))
+	}
 	if h != nil && h.IsWritable() {
 		if size == 0 {
 			if err := h.PrepareJournalReset(ctx, threadID(header.Pid)); err != nil {

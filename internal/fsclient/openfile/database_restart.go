@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -21,10 +22,7 @@ const splitDatabaseReason = "the caller has opened another file of the database 
 // replaced mount. Refusing only the lock would make SQLite close h, which ends the locks of its other connections.
 func (h *Handle) checkEarlierMountAtOpen(ctx context.Context) error {
 	f := h.file
-	earlierName, hasEarlierFile := strings.CutSuffix(f.getEntry().name, sqliteIndexSuffix)
-	if !hasEarlierFile && earlierName == "data.mdb" {
-		earlierName, hasEarlierFile = "lock.mdb", h.IsWritable()
-	}
+	earlierName, hasEarlierFile := applications.FindEarlierName(f.getEntry().name, h.IsWritable())
 	registry := f.table.lockHolders.registry
 	if !hasEarlierFile || registry == nil {
 		return nil
@@ -35,7 +33,7 @@ func (h *Handle) checkEarlierMountAtOpen(ctx context.Context) error {
 	}
 	state, isFound, err := f.lookUpSibling(ctx, earlierName)
 	if isFound && procfs.HasFileOfReplacedMount(h.opener, device, uint64(state.GetInode()), earlierName) {
-		return f.refuseDatabaseLock(splitDatabaseReason)
+		return f.refuseClaim(splitDatabaseReason)
 	}
 	return err
 }
@@ -73,7 +71,7 @@ func (t *Table) findDatabaseOfEarlierMount(
 	}
 	f := t.AcquireFile(state)
 	defer f.Release()
-	if isDatabase, err := f.hasSavedBytes(ctx, sqliteHeader, 0); !isDatabase {
+	if isDatabase, err := f.hasMagic(ctx, applications.SQLiteDatabaseMagic); !isDatabase {
 		return 0, err
 	}
 	return f.number, nil
@@ -85,7 +83,7 @@ func (t *Table) saveDatabaseInPredecessor(
 	ctx context.Context, thread procfs.ThreadID, directory ids.Inode, name string,
 ) error {
 	registry := t.lockHolders.registry
-	databaseName, isLockName := strings.CutSuffix(name, dotLockSuffix)
+	databaseName, isLockName := strings.CutSuffix(name, applications.SQLiteDotLockSuffix)
 	if !isLockName || registry == nil || len(*registry.predecessorFiles.Load()) == 0 {
 		return nil
 	}
@@ -110,8 +108,9 @@ func (t *Table) saveDatabaseInPredecessor(
 // connection locks the database before the index, so a caller without that lock here has it through another mount.
 func (c *lockCall) checkEarlierMountAtLock(ctx context.Context) error {
 	f := c.handle.file
-	name, isIndex := strings.CutSuffix(f.getEntry().name, sqliteIndexSuffix)
-	if !isIndex || !needsMountLock(roleSQLiteIndex, c.Lock) || c.Lock.Start != sqliteLastLockByte ||
+	name, isIndex := strings.CutSuffix(f.getEntry().name, applications.SQLiteIndexSuffix)
+	if !isIndex || !applications.IsSQLiteIndexLock(f.getEntry().name, c.Lock) ||
+		c.Lock.Start != applications.SQLiteAttachByte ||
 		c.IsDescriptionLock == nil || c.IsDescriptionLock() {
 		return nil
 	}
@@ -124,9 +123,9 @@ func (c *lockCall) checkEarlierMountAtLock(ctx context.Context) error {
 		return nil
 	}
 	probe := lockOwner{}.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
-	probe.Start, probe.End = sqliteReservedByte+1, sqliteReservedByte+1
+	probe.Start, probe.End = applications.SQLiteReservedByte+1, applications.SQLiteReservedByte+1
 	if holder, err := f.table.client.Meta.GetConflictingLock(ctx, state.GetInode(), probe); holder == nil {
 		return err
 	}
-	return f.refuseDatabaseLock(splitDatabaseReason)
+	return f.refuseClaim(splitDatabaseReason)
 }

@@ -3,26 +3,22 @@ package openfile
 import (
 	"context"
 	"slices"
-	"strings"
 	"syscall"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // An LMDB environment with MDB_RDONLY keeps its version of the data file (F1). With the lock file it would select a
 // meta page of that version by the parity of a writer's later transaction, and so go back by one commit. LMDB opens
-// the lock file right after the data file, and omits it after EROFS.
+// the lock file right after the data file, and omits it after EROFS. In a shared directory it is no such reader.
 
 // checkLMDBReader fails with EROFS if h is such an open of a lock file.
 func (h *Handle) checkLMDBReader(ctx context.Context) error {
-	const lmdbMagicOffset = 16
 	f := h.file
-	if !h.IsWritable() || evaluate(f, func() bool { return f.role != roleLMDBLock }) {
+	dataName, isLockFile := applications.FindLMDBDataName(f.getEntry().name)
+	if !h.IsWritable() || !isLockFile {
 		return nil
-	}
-	dataName, hasSuffix := strings.CutSuffix(f.getEntry().name, "-lock")
-	if !hasSuffix {
-		dataName = "data.mdb"
 	}
 	data, err := f.findSibling(ctx, dataName)
 	if data == nil {
@@ -36,7 +32,7 @@ func (h *Handle) checkLMDBReader(ctx context.Context) error {
 	if !slices.ContainsFunc(handles, isOwnReader) || procfs.AreDescriptorsMapped(h.opener, uint64(data.number)) {
 		return nil
 	}
-	if isLMDB, err := data.hasSavedBytes(ctx, lmdbMagic, lmdbMagicOffset); !isLMDB {
+	if isLMDB, err := data.hasMagic(ctx, applications.LMDBDataMagic); !isLMDB {
 		return err
 	}
 	return syscall.EROFS

@@ -114,7 +114,7 @@ func (c *lockCall) tryLock(ctx context.Context) (metaclient.Result, error) {
 	if err := ctx.Err(); err != nil {
 		return metaclient.Result{}, err
 	}
-	if err := c.acquireMountLock(ctx); err != nil {
+	if err := c.claimVolatileFile(ctx); err != nil {
 		return metaclient.Result{}, err
 	}
 	result, err := f.table.client.Meta.SetLock(ctx, f.number, lock)
@@ -125,7 +125,7 @@ func (c *lockCall) tryLock(ctx context.Context) (metaclient.Result, error) {
 		// that both upgrade would wait forever. A non-blocking call of the Go API keeps the old lock.
 		err = cmp.Or(f.unlock(ctx, owner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK)), err)
 	}
-	return result, cmp.Or(f.releaseUnusedMountLock(ctx), err)
+	return result, cmp.Or(f.releaseUnusedClaim(ctx), err)
 }
 
 // saveAndUnlock saves the caller's writes, and releases the range of its request.
@@ -179,7 +179,7 @@ func (f *File) unlock(ctx context.Context, lock *namespacepb.Lock) error {
 	handles := evaluate(f, func() []*Handle { return slices.Clone(f.handles) })
 	f.table.lockHolders.removeOwner(handles, owner, f.table.client.Session.ID())
 	f.forgetLock(owner)
-	return cmp.Or(err, f.releaseUnusedMountLock(ctx))
+	return cmp.Or(err, f.releaseUnusedClaim(ctx))
 }
 
 // releaseLocks releases all locks of the owners that isSelected accepts.

@@ -86,7 +86,7 @@ func (c *lockCall) setMovableHandles(handles ...*Handle) {
 // takeLock takes or converts a lock.
 func (c *lockCall) takeLock(ctx context.Context) error {
 	h, f := c.handle, c.handle.file
-	if err := c.protectTDBDatabase(ctx); err != nil {
+	if err := c.claimDatabase(ctx); err != nil {
 		return err
 	}
 	// Releasing an exclusive lock publishes what was written under it.
@@ -172,7 +172,7 @@ func (c *lockCall) completeGrant(ctx context.Context, result metaclient.Result) 
 		return err
 	}
 	f.Observe(result.ToState())
-	if err := cmp.Or(c.confirmMountLock(ctx), f.checkSQLiteLock(ctx, c.Thread, c.Lock),
+	if err := cmp.Or(c.confirmVolatileClaim(ctx), f.checkSQLiteLock(ctx, c.Thread, c.Lock),
 		c.checkReadOnlyIndex(ctx), c.checkHotJournal(ctx)); err != nil {
 		return err
 	}
@@ -197,6 +197,9 @@ func (c *lockCall) completeGrant(ctx context.Context, result metaclient.Result) 
 func (h *Handle) refreshUnderLock(ctx context.Context, session ids.SessionID, isRangeLock bool) error {
 	if h.isReader {
 		return h.refreshLockedReader(ctx)
+	}
+	if err := h.checkCoherentMove(ctx); err != nil {
+		return err
 	}
 	if err := h.refreshLockedWriter(ctx, session, isRangeLock); err != nil {
 		return err

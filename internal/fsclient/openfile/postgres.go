@@ -3,12 +3,12 @@ package openfile
 import (
 	"context"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -19,35 +19,24 @@ import (
 // A server deletes the pid file of another one if no process on its own machine has that id. So the mount of the
 // file's creator locks it until that process and its backends have exited, and other mounts refuse the deletion.
 
-const (
-	postgresPIDFileName      = "postmaster.pid"
-	postgresExitPollInterval = 50 * time.Millisecond
-)
+const postgresExitPollInterval = 50 * time.Millisecond
 
-var postgresLogSegmentName = regexp.MustCompile(`^[0-9A-F]{24}$`)
-
-// isPostgresOpen reports whether PostgreSQL makes request, for a file that it opens or has opened with O_RDWR, or for
-// a segment of its log, which a WAL sender keeps open while others write it.
-func (f *File) isPostgresOpen(request OpenRequest) bool {
-	isShared := func() bool { return slices.ContainsFunc(f.handles, func(h *Handle) bool { return h.sharesCopy }) }
-	if request.Flags&syscall.O_ACCMODE != syscall.O_RDWR && !evaluate(f, isShared) &&
-		!postgresLogSegmentName.MatchString(f.getEntry().name) {
-		return false
-	}
-	name := procfs.ReadCommandName(request.Thread)
-	for key, serverName := range f.table.postgresServers.Range {
-		if name == serverName && slices.Contains(procfs.ListAncestry(request.Thread), key.(*Handle).opener) {
+// isPostgresProcess reports whether thread belongs to a PostgreSQL server.
+func (t *Table) isPostgresProcess(thread procfs.ThreadID) bool {
+	name := procfs.ReadCommandName(thread)
+	for key, serverName := range t.postgresServers.Range {
+		if name == serverName && slices.Contains(procfs.ListAncestry(thread), key.(*Handle).opener) {
 			return true
 		}
 	}
-	return name == "postgres" || name == "postmaster"
+	return applications.IsPostgresCommand(name)
 }
 
 // registerPostgresServer locks the pid file that h has created, if it is one, for as long as its server runs.
 func (h *Handle) registerPostgresServer(ctx context.Context) error {
 	f, t, process := h.file, h.file.table, h.openerProcess
 	if !h.isCreator || h.flags&(syscall.O_ACCMODE|syscall.O_EXCL) != syscall.O_RDWR|syscall.O_EXCL ||
-		f.getEntry().name != postgresPIDFileName {
+		f.getEntry().name != applications.PostgresPIDFileName {
 		return nil
 	}
 	ctx = context.WithoutCancel(ctx)
@@ -84,7 +73,7 @@ func waitForExits(starts ...procfs.Instant) {
 
 // CheckUnlink fails with EBUSY if name in directory is the pid file of a PostgreSQL server on another mount.
 func (t *Table) CheckUnlink(ctx context.Context, directory ids.Inode, name string) error {
-	if name != postgresPIDFileName {
+	if name != applications.PostgresPIDFileName {
 		return nil
 	}
 	state, err := t.client.Meta.Lookup(ctx, nil, directory, name)

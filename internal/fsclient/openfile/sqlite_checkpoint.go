@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -20,15 +21,6 @@ import (
 //
 // A process that also has a writer keeps the descriptors of its closed connections. Its readers delay checkpoints
 // only while it has a read lock on the index, and move to the newest version when it takes one.
-
-// SQLite locks these bytes of the index.
-const (
-	sqliteFirstLockByte  = 120
-	sqliteCheckpointByte = 121
-	sqliteFirstReadByte  = 123
-	sqliteLastReadByte   = 127
-	sqliteLastLockByte   = 128
-)
 
 // sqliteDatabase locates the database of an index.
 type sqliteDatabase struct {
@@ -57,12 +49,12 @@ func (f *File) findSQLiteDatabase(ctx context.Context) (*File, error) {
 }
 
 func isSQLiteCheckpointLock(lock *namespacepb.Lock) bool {
-	return lock.Start == sqliteCheckpointByte && lock.End == lock.Start
+	return lock.Start == applications.SQLiteCheckpointByte && lock.End == lock.Start
 }
 
 func isSQLiteReadLock(lock *namespacepb.Lock) bool {
 	return lock.Type == namespacepb.LockType_LOCK_TYPE_SHARED &&
-		lock.Start >= sqliteFirstReadByte && lock.End <= sqliteLastReadByte
+		lock.Start >= applications.SQLiteFirstReadByte && lock.End <= applications.SQLiteLastReadByte
 }
 
 // checkSQLiteLock fails if lock, which thread has just taken on f, would let a read-only
@@ -103,7 +95,7 @@ func (h *Handle) followCheckpointsLocked() bool {
 
 // hasSQLiteReadLock reports whether process may be in a read transaction of the index f.
 func (f *File) hasSQLiteReadLock(process procfs.ThreadID) bool {
-	readBytes := filedata.RangeSet{{Start: sqliteFirstReadByte, End: sqliteLastReadByte + 1}}
+	readBytes := filedata.RangeSet{{Start: applications.SQLiteFirstReadByte, End: applications.SQLiteLastReadByte + 1}}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for owner, held := range f.locks {
@@ -123,7 +115,7 @@ func (f *File) checkSQLiteReaders(ctx context.Context, thread procfs.ThreadID, r
 		return nil
 	}
 	probe := lockOwner{}.newLock(namespacepb.LockType_LOCK_TYPE_SHARED)
-	probe.Start, probe.End = sqliteCheckpointByte, sqliteCheckpointByte
+	probe.Start, probe.End = applications.SQLiteCheckpointByte, applications.SQLiteCheckpointByte
 	checkpoint, err := f.table.client.Meta.GetConflictingLock(ctx, f.number, probe)
 	if checkpoint != nil || err != nil {
 		return cmp.Or[error](err, syscall.EAGAIN)

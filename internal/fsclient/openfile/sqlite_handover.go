@@ -1,50 +1,49 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 	"syscall"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // A connection in WAL mode opens the log and locks the database before it locks the index. If another mount uses the
 // database meanwhile, the connection would recover an old log, checkpoint it, and delete the newer one.
 
-const (
-	sqliteLogSuffix = "-wal"
-	// sqliteIndexVersion begins an initialized index on a little-endian machine.
-	sqliteIndexVersion = "\x18\xe2\x2d\x00"
-	// sqliteHotJournalMagic begins a rollback journal whose transaction has not ended.
-	sqliteHotJournalMagic = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"
-	// A writer locks sqliteReservedByte of the database, and every user the bytes after it.
-	sqliteReservedByte = sqliteDatabaseLockStart + 1
-)
-
 // isSQLiteAttachLock reports whether lock is the one that each user of an index holds. The first user takes it
 // exclusively before that, and resets the index.
 func isSQLiteAttachLock(lock *namespacepb.Lock) bool {
-	return lock.Type == namespacepb.LockType_LOCK_TYPE_SHARED && lock.Start == sqliteLastLockByte
+	return lock.Type == namespacepb.LockType_LOCK_TYPE_SHARED && lock.Start == applications.SQLiteAttachByte
 }
 
 // findSQLiteLog returns the log whose index is f, or nil if the client knows none.
 func (f *File) findSQLiteLog(ctx context.Context) (*File, error) {
-	name, isIndex := strings.CutSuffix(f.getEntry().name, sqliteIndexSuffix)
+	name, isIndex := strings.CutSuffix(f.getEntry().name, applications.SQLiteIndexSuffix)
 	if !isIndex {
 		return nil, nil
 	}
-	return f.findSibling(ctx, name+sqliteLogSuffix)
+	return f.findSibling(ctx, name+applications.SQLiteLogSuffix)
 }
 
 // takeOverSQLiteDatabase moves the connections of this mount to the newest versions of the database and of its log,
-// after the mount has locked their index f. None of them has used the log yet.
-func (f *File) takeOverSQLiteDatabase(ctx context.Context) error {
+// after the mount has locked their index for c. None of them has used the log yet.
+func (c *lockCall) takeOverSQLiteDatabase(ctx context.Context) error {
+	f := c.handle.file
+	if isSQLiteAttachLock(c.Lock) {
+		// The caller has seen another user, who has since gone. It would trust an index that may be outdated.
+		if isValid, err := f.hasMagic(ctx, applications.SQLiteIndexMagic); isValid || err != nil {
+			return cmp.Or[error](err, syscall.ENOLCK)
+		}
+	}
 	log, err := f.findSQLiteLog(ctx)
 	if log == nil {
 		return err
 	}
-	database, err := f.findSibling(ctx, strings.TrimSuffix(f.getEntry().name, sqliteIndexSuffix))
+	database, err := f.findSibling(ctx, strings.TrimSuffix(f.getEntry().name, applications.SQLiteIndexSuffix))
 	if database == nil {
 		return err
 	}
@@ -60,19 +59,6 @@ func (f *File) takeOverSQLiteDatabase(ctx context.Context) error {
 		return err
 	}
 	return database.rebaseLockingCopy(ctx)
-}
-
-// joinSQLiteLog gives the new handle h of a log the working copy of the connections that have locked its index.
-// An open during takeOverSQLiteDatabase finds their view outdated, and so gets another view and a copy of its own.
-func (h *Handle) joinSQLiteLog(ctx context.Context) error {
-	name, isLog := strings.CutSuffix(h.file.getEntry().name, sqliteLogSuffix)
-	isLocked := func(index *File) bool { return evaluate(index, index.hasMountLockLocked) }
-	if !isLog || !needsUpdateView(h.flags) ||
-		!slices.ContainsFunc(h.file.listOpenSiblings(name+sqliteIndexSuffix), isLocked) {
-		return nil
-	}
-	defer h.file.SynchronizeViews(ctx)
-	return h.joinLockingCopy(ctx)
 }
 
 // listOpenSiblings returns the open files that were last found under name in the directory of f. It needs no shard.
@@ -98,19 +84,19 @@ func (f *File) rebaseLockingCopy(ctx context.Context) error {
 		if err := w.rebase(ctx); err != nil || w.writer.GetStatus().Base.ID >= newestID {
 			return err
 		}
-		return f.refuseDatabaseLock("this mount has unsaved changes of an older version")
+		return f.refuseClaim("this mount has unsaved changes of an older version")
 	})
 }
 
 // saveSQLiteLog saves the log before the mount unlocks its index f, which SQLite closes first. The close of the log
 // reports any failure.
 func (f *File) saveSQLiteLog(ctx context.Context) {
-	name, isIndex := strings.CutSuffix(f.getEntry().name, sqliteIndexSuffix)
+	name, isIndex := strings.CutSuffix(f.getEntry().name, applications.SQLiteIndexSuffix)
 	if !isIndex {
 		return
 	}
 	// A lookup could fail during an outage, whereas the unlock is repeated.
-	for _, log := range f.listOpenSiblings(name + sqliteLogSuffix) {
+	for _, log := range f.listOpenSiblings(name + applications.SQLiteLogSuffix) {
 		copies := evaluate(log, func() []*workingCopy { return slices.Clone(log.copies) })
 		log.saveSelected(ctx, copies, (*workingCopy).hasCurrentChangesLocked)
 	}
@@ -120,12 +106,11 @@ func (f *File) saveSQLiteLog(ctx context.Context) {
 // the index, so it is refused while a writer has a newer one. Otherwise it reads the log itself, which must be current.
 func (c *lockCall) checkReadOnlyIndex(ctx context.Context) error {
 	f := c.handle.file
-	isIndexLock := func() bool { return f.role == roleSQLiteIndex && needsMountLock(f.role, c.Lock) }
-	if !c.handle.isReader || !evaluate(f, isIndexLock) {
+	if !c.handle.isReader || !applications.IsSQLiteIndexLock(f.getEntry().name, c.Lock) {
 		return nil
 	}
 	if isSQLiteAttachLock(c.Lock) || evaluate(f, func() bool { return len(f.copies) > 0 }) {
-		return f.refuseDatabaseLock("a user without write permission cannot share the index of a writer")
+		return f.refuseClaim("a user without write permission cannot share the index of a writer")
 	}
 	log, err := f.findSQLiteLog(ctx)
 	if log == nil {
@@ -143,22 +128,22 @@ func (c *lockCall) checkReadOnlyIndex(ctx context.Context) error {
 // SQLite takes a failed stat of the journal for its absence, and would read the uncommitted transaction.
 func (c *lockCall) checkHotJournal(ctx context.Context) error {
 	f, meta := c.handle.file, c.handle.file.table.client.Meta
-	if !c.IsMountStopping || c.Lock.Start != sqliteReservedByte+1 || len(c.addedRanges) == 0 {
+	if !c.IsMountStopping || c.Lock.Start != applications.SQLiteReservedByte+1 || len(c.addedRanges) == 0 {
 		return nil
 	}
 	// The journal of a running transaction is not hot, and the granted lock keeps that from changing the database.
 	probe := lockOwner{}.newLock(namespacepb.LockType_LOCK_TYPE_SHARED)
-	probe.Start, probe.End = sqliteReservedByte, sqliteReservedByte
+	probe.Start, probe.End = applications.SQLiteReservedByte, applications.SQLiteReservedByte
 	if writer, err := meta.GetConflictingLock(ctx, f.number, probe); writer != nil || err != nil {
 		return err
 	}
-	state, isFound, err := f.lookUpSibling(ctx, f.getEntry().name+sqliteJournalSuffix)
+	state, isFound, err := f.lookUpSibling(ctx, f.getEntry().name+applications.SQLiteJournalSuffix)
 	if !isFound {
 		return err
 	}
 	journal := f.table.AcquireFile(state)
 	defer journal.Release()
-	if isHot, err := journal.hasSavedBytes(ctx, sqliteHotJournalMagic, 0); !isHot {
+	if isHot, err := journal.hasMagic(ctx, applications.SQLiteHotJournalMagic); !isHot {
 		return err
 	}
 	return syscall.EAGAIN

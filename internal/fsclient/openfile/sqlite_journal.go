@@ -1,8 +1,10 @@
 package openfile
 
-import "context"
+import (
+	"context"
 
-const sqliteJournalSuffix = "-journal"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
+)
 
 // saveSQLiteJournal saves the rollback journal of the database f, if held is the lock of its writer. In the modes
 // TRUNCATE and PERSIST a change of the journal commits the transaction, and SQLite may neither sync nor close
@@ -16,7 +18,7 @@ func (f *File) saveSQLiteJournal(ctx context.Context, held *heldLock) error {
 
 func (f *File) saveJournalCopies(ctx context.Context) error {
 	entry := f.getEntry()
-	entry.name += sqliteJournalSuffix
+	entry.name += applications.SQLiteJournalSuffix
 	var copies []*workingCopy
 	for key := range f.table.openFiles.Range {
 		if journal := key.(*File); journal.getEntry() == entry {
@@ -31,6 +33,6 @@ func (f *File) saveJournalCopies(ctx context.Context) error {
 }
 
 func (held *heldLock) isSQLiteWriterLocked() bool {
-	return held.exclusive.Contains(sqliteReservedByte, sqliteReservedByte+1) &&
-		held.exclusive[0].Start >= sqliteDatabaseLockStart
+	return held.exclusive.Contains(applications.SQLiteReservedByte, applications.SQLiteReservedByte+1) &&
+		held.exclusive[0].Start >= applications.SQLiteDatabaseLockStart
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
@@ -25,7 +26,7 @@ func (c *lockCall) saveJournalInSuccessor(ctx context.Context, held *heldLock) e
 	if !c.IsMountStopping || registry == nil || held == nil || !evaluate(f, held.isSQLiteWriterLocked) {
 		return nil
 	}
-	name := f.getEntry().name + sqliteJournalSuffix
+	name := f.getEntry().name + applications.SQLiteJournalSuffix
 	journal, isFound, err := f.lookUpSibling(ctx, name)
 	if !isFound {
 		return err

@@ -9,7 +9,7 @@ import (
 // A writeback has whole pages, and names neither the stored bytes nor their mapping. So stores can conflict with a
 // writer of other bytes. The later save then fails rather than undo the earlier one, unless it rewrites the file.
 
-const sharedDirectoryAdvice = "put the file in a shared directory"
+const sharedDirectoryAdvice = "mark its directory with 'vulcan shared set DIRECTORY'"
 
 // storeSaves has versions that this client has saved, or 0. File.mu guards it.
 type storeSaves struct {

@@ -38,7 +38,8 @@ type Table struct {
 	orphanedSaves    sync.Map
 	writerAncestries writerAncestries
 
-	lockHolders lockHolders
+	lockHolders  lockHolders
+	claimedFiles claimedFiles
 	// postgresServers maps the *Handle that stands for a running server to its command name.
 	postgresServers sync.Map
 }
