@@ -139,7 +139,7 @@ kill_after_input(successor)
 `
 	f := newFixture(t, startCluster(t))
 	pinToOneCPU(t)
-	for _, hadLock := range []string{"true", "false"} {
+	for index, hadLock := range []string{"true", "false"} {
 		a, b := f.getPaths(hadLock)
 		saveFile(t, a, "")
 		parent := exec.Command("python3", "-c", script, a, hadLock)
@@ -160,7 +160,9 @@ kill_after_input(successor)
 		waitForLine() // Its successor has started.
 		time.AfterFunc(300*time.Millisecond, resumeStorage)
 		waitForLine() // The successor has the lock.
-		waitUntil(t, "the killed child's bytes are saved", func() bool { return statPath(t, b).Size > 0 })
+		waitUntil(t, "the killed child's bytes are in history", func() bool {
+			return f.readMetric(t, 0, "vulcan_client_discarded_saves_total") > index
+		})
 		contender := openFile(t, b, os.O_WRONLY)
 		for range 10 {
 			require.ErrorIs(t, setRangeLock(contender, unix.F_SETLK, unix.F_WRLCK, 0, 0), unix.EAGAIN)

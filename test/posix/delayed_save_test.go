@@ -10,8 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // TestDelayedSavesOfKilledWriters kills jobs during a storage outage. Another mount then saves a hole, which needs no
@@ -23,8 +21,8 @@ func TestDelayedSavesOfKilledWriters(t *testing.T) {
 		testKillOfALockHolderRenewsNoDelayedSave,
 		testDelayedAppendFollowsOtherAppends,
 		testDelayedSaveBesideIdleDescriptorKeepsARewrite,
-		testDelayedSaveKeepsWritesOfALivingProcess,
-		testDelayedAppendFollowsAnExtension,
+		testDelayedSaveFailsALivingWriterOfItsWorkingCopy,
+		testDelayedAppendAfterAnExtensionIsInHistory,
 		testLockOnAnotherMountEndsAfterDelayedSave,
 	)
 }
@@ -84,10 +82,9 @@ wait_for_resume()`)
 func testDelayedAppendFollowsOtherAppends(t *testing.T, f fixture) {
 	job := startUnsavedWriter(t, f, "os.O_APPEND", "")
 	appendToFile(t, f.b+"/file", "other;")
-	resumeStorage := f.pauseStorageNodes(t)
+	time.AfterFunc(blockedCallDuration, f.pauseStorageNodes(t))
 	job.killProcess()
-	resumeStorage()
-	waitUntil(t, "both appends are saved", func() bool { return loadFile(t, f.b+"/file") == "other;"+t.Name() })
+	require.Equal(t, "other;"+t.Name(), loadFile(t, f.b+"/file"))
 }
 
 func testDelayedSaveBesideIdleDescriptorKeepsARewrite(t *testing.T, f fixture) {
@@ -109,7 +106,7 @@ func testDelayedSaveBesideIdleDescriptorKeepsARewrite(t *testing.T, f fixture) {
 	require.Equal(t, "\x00\x00\x00idle", loadFile(t, b))
 }
 
-func testDelayedSaveKeepsWritesOfALivingProcess(t *testing.T, f fixture) {
+func testDelayedSaveFailsALivingWriterOfItsWorkingCopy(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	job := startUnsavedWriter(t, f, "0", "fcntl.lockf(output, fcntl.LOCK_EX, len(sys.argv[1]))")
 	living, offset := openFile(t, a, os.O_RDWR), int64(len(t.Name()))
@@ -120,16 +117,17 @@ func testDelayedSaveKeepsWritesOfALivingProcess(t *testing.T, f fixture) {
 	job.killProcess()
 	require.NoError(t, os.Truncate(b, 3))
 	resumeStorage()
-	require.NoError(t, living.Close())
-	require.Equal(t, t.Name()+"living", loadFile(t, b))
+	require.ErrorIs(t, living.Close(), unix.EIO)
+	require.Equal(t, "\x00\x00\x00", loadFile(t, b))
+	require.Equal(t, t.Name()+"living", loadUnpublishedRevision(t, f))
 }
 
-func testDelayedAppendFollowsAnExtension(t *testing.T, f fixture) {
+func testDelayedAppendAfterAnExtensionIsInHistory(t *testing.T, f fixture) {
 	const extended = "\x00\x00\x00"
 	job := startUnsavedWriter(t, f, "os.O_APPEND", `os.write(output, b"\0"); os.fsync(output)`)
 	content := loadAfterDelayedSave(t, f, job, func() {})
-	require.Contains(t, []string{extended, extended + t.Name()}, content)
-	knownbug.ExpectFailure(t, "kills-5", content == extended, "a delayed append is dropped after an extension")
+	require.Equal(t, extended, content)
+	require.Equal(t, "\x00"+t.Name(), loadUnpublishedRevision(t, f))
 }
 
 func testLockOnAnotherMountEndsAfterDelayedSave(t *testing.T, f fixture) {

@@ -21,10 +21,11 @@ func TestUnsynchronizedDotLockTransactionAcrossARestart(t *testing.T) {
 func TestUntraceableDotLockTransactionAcrossARestart(t *testing.T) {
 	f := newFixture(t, startCluster(t))
 	prefixMountCommands(t, f.Cluster, "setpriv", "--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace")
-	expectOutcome(t, "resumes-6", "1\n", "0\n", commitAcrossRestart(t, f, "create table t(a); begin immediate"))
+	require.Equal(t, "disk I/O error", commitAcrossRestart(t, f, "create table t(a); begin immediate"))
 }
 
-// commitAcrossRestart inserts one row after statements, and returns the row count that the other mount reads.
+// commitAcrossRestart inserts one row after statements, and returns the row count that the other mount reads, or
+// the error of the commit.
 func commitAcrossRestart(t *testing.T, f fixture, statements string) string {
 	requireRoot(t)
 	program := startSteppedProgram(t, "/", `
@@ -32,13 +33,18 @@ database = sqlite3.connect(f"file:{sys.argv[1]}/db?vfs=unix-dotfile", uri=True, 
 database.executescript("pragma synchronous = off; `+statements+`; insert into t values(1)")
 send_line("inserted")
 wait_for_resume()
-database.execute("commit")
-send_line("committed")
+try:
+    database.execute("commit")
+    send_line("committed")
+except sqlite3.OperationalError as error:
+    send_line(error)
 signal.pause()`, f.a)
 	program.requireLine("inserted")
 	startSuccessor(t, f, unix.SIGTERM)
 	program.resumeProgram()
-	program.requireLine("committed")
+	if result := program.readLine(); result != "committed" {
+		return result
+	}
 	return runShell(t, f.b, `python3 -c "$1"`, `
 import sqlite3
 print(*sqlite3.connect("file:db?vfs=unix-dotfile", uri=True).execute("select count(*) from t").fetchone())`)

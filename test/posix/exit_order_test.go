@@ -67,10 +67,7 @@ func TestProcessLockEndsAfterEveryCloseOfAnExitOrExecve(t *testing.T) {
 		for call, ending := range map[string]string{"exit": "os._exit(0)", "execve": `os.execlp("cat", "cat")`} {
 			t.Run(names+" "+call, func(t *testing.T) {
 				f := newFixture(t, cluster)
-				ledgerMount, readerMount := f.a, f.b
-				if call == "exit" {
-					ledgerMount, readerMount = f.b, f.a
-				}
+				ledgerMount, readerMount := f.b, f.a
 				holder := startSteppedProgram(t, f.a, `
 paths = {"lock": "lock", "ledger": sys.argv[2]}
 files = {name: os.open(paths[name], os.O_RDWR | os.O_CREAT) for name in sys.argv[1].split()}

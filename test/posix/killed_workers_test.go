@@ -1,7 +1,6 @@
 package posix
 
 import (
-	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
@@ -34,7 +32,7 @@ func TestKilledWorkersWithInheritedLocksTakeBoundedCPUTime(t *testing.T) {
 }
 
 // The duration of a listing of /dev/shm depends on the machine's other programs, so this test counts the listings.
-func TestKilledWorkersListTheSaveRecordsOncePerExit(t *testing.T) {
+func TestKilledWorkersDoNotListTheHolderRecordsForEachFile(t *testing.T) {
 	const workerCount, fileCount = 16, 16
 	f, tracePath := startRestartFixture(t, nil), t.TempDir()+"/trace"
 	prefixMountCommands(t, f.Cluster,
@@ -48,6 +46,5 @@ func TestKilledWorkersListTheSaveRecordsOncePerExit(t *testing.T) {
 	}
 	listingCount := strings.Count(loadFile(t, tracePath), `"/dev/shm"`)
 	require.Positive(t, listingCount)
-	knownbug.ExpectFailure(t, "forks-6", listingCount >= workerCount*fileCount,
-		fmt.Sprintf("%d exits with %d locked files caused %d listings", workerCount, fileCount, listingCount))
+	require.Less(t, listingCount, workerCount*fileCount)
 }

@@ -47,9 +47,9 @@ func TestLockOfAKilledProcessEndsAfterItsSave(t *testing.T) {
 		a, b := f.getPaths(operation)
 		saveFile(t, a, "")
 		waitForLine, resumeStorage := f.killHolderDuringOutage(t, killedHolderScript, a, operation)
+		time.AfterFunc(2*blockedCallDuration, resumeStorage)
 		waitForLine() // Both children have exited.
 		contender := openFile(t, b, os.O_RDWR)
-		time.AfterFunc(300*time.Millisecond, resumeStorage)
 		require.NoError(t, setRangeLock(contender, unix.F_SETLKW, unix.F_WRLCK, 0, 0))
 		info, err := contender.Stat()
 		require.NoError(t, err)
@@ -91,8 +91,8 @@ func TestFlockWaitsForTheSaveOfAClosedDescription(t *testing.T) {
 		a, b := f.getPaths(strconv.Itoa(index))
 		saveFile(t, a, "")
 		waitForLine, resumeStorage := f.killHolderDuringOutage(t, flockSuccessorScript, a)
+		time.AfterFunc(2*blockedCallDuration, resumeStorage)
 		waitForLine() // The holder has exited.
-		time.AfterFunc(500*time.Millisecond, resumeStorage)
 		waitForLine() // A new description has the lock.
 		assert.EqualValues(t, 1<<19, statPath(t, b).Size, "file size at the first grant, in trial %d", index)
 		resumeStorage()

@@ -60,7 +60,7 @@ func runJobStep(job *steppedProgram) string {
 func TestSuccessorOfAKilledMountFencesItsLockHolders(t *testing.T) {
 	requireRoot(t)
 	f := startClusterWithShortSessions(t)
-	holder := startLockFileJob(t, f, "held", "fcntl.flock(lock, fcntl.LOCK_EX)")
+	holder := startLockFileJob(t, f, "held", `fcntl.flock(lock, fcntl.LOCK_EX); reader = open(path + ".lock")`)
 	former := startLockFileJob(t, f, "released", "fcntl.flock(lock, fcntl.LOCK_EX); fcntl.flock(lock, fcntl.LOCK_UN)")
 	for range 2 {
 		startSuccessor(t, f, syscall.SIGKILL)

@@ -38,9 +38,6 @@ func TestKillEndsAProcessWithDirtyPagesDuringAnOutage(t *testing.T) {
 		"record locks": "set_lock(fcntl.LOCK_EX, offset)",
 	} {
 		expected[name] = saveRandomBytes(name, dirtyPageCount<<16)
-		for index := range dirtyPageCount {
-			expected[name][index<<16] ^= 1
-		}
 		programs[name] = startRecordProgram(t, f.a, name, `
 mapping = mmap.mmap(descriptor, 0)
 for offset in range(0, len(mapping), 1 << 16):
@@ -58,14 +55,19 @@ for offset in range(0, len(mapping), 1 << 16):
 	saveRandomBytes("evicting", 4*cacheBytes)
 	loadFile(t, f.a+"/evicting")
 	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
-	for name, program := range programs {
+	for _, program := range programs {
 		require.NoError(t, program.command.Process.Kill())
+	}
+	for name, program := range programs {
 		assert.Eventually(t, program.hasExited, waitTimeout/2, pollInterval, "the process with %s has not exited", name)
 	}
 	require.NoError(t, secondMapper.command.Process.Kill())
 	waitUntil(t, "the second mapper has exited", secondMapper.hasExited)
 	f.StartStoppedNodes()
+	waitUntil(t, "the stores are in history", func() bool {
+		return f.readMetric(t, 0, "vulcan_client_discarded_saves_total") >= len(programs)
+	})
 	for name, content := range expected {
-		waitUntil(t, name+" is saved", func() bool { return loadFile(t, f.b+"/"+name) == string(content) })
+		requireSameBytes(t, string(content), loadFile(t, f.b+"/"+name))
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
@@ -43,9 +42,8 @@ func TestOrphansWithoutForkEvents(t *testing.T) {
 		"an unrelated process with a new Unix session is fenced")
 }
 
-// lockAfterKilledJob kills a job that holds a lock on f.b and has unsaved bytes on f.a, during a storage pause. It
-// calls afterKill, and returns the result of an attempt to take that lock.
-func lockAfterKilledJob(t *testing.T, f fixture, afterKill func()) error {
+// requireLockOutlastsSave kills a job that holds a lock on f.b and has unsaved bytes on f.a, during a storage pause.
+func requireLockOutlastsSave(t *testing.T, f fixture) {
 	job := startSteppedProgram(t, f.a, `
 fcntl.lockf(os.open(sys.argv[1], os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
 os.write(os.open("output", os.O_WRONLY | os.O_CREAT), os.urandom(100000))
@@ -53,17 +51,10 @@ send_line("written")
 signal.pause()`, f.b+"/lock")
 	job.requireLine("written")
 	lock := openFile(t, f.a+"/lock", os.O_RDWR)
-	defer f.pauseStorageNodes(t)()
+	time.AfterFunc(longOutageDuration, f.pauseStorageNodes(t))
 	require.NoError(t, job.command.Process.Kill())
-	waitUntil(t, "the job has exited", job.hasExited)
-	afterKill()
-	return setRangeLock(lock, unix.F_SETLK, unix.F_WRLCK, 0, 1)
-}
-
-func TestMountWithABootTimeOffsetKeepsTheSaveRecordsOfOthers(t *testing.T) {
-	requireRoot(t)
-	f := newFixture(t, startCluster(t))
-	require.ErrorIs(t, lockAfterKilledJob(t, f, func() { startClusterWithoutForkEvents(t) }), unix.EAGAIN)
+	waitForWholeFileLock(t, lock)
+	require.EqualValues(t, 100000, statPath(t, f.b+"/output").Size)
 }
 
 func TestLockEndsAfterASaveOnAMountWithAnotherBootTimeOffset(t *testing.T) {
@@ -79,9 +70,5 @@ func TestLockEndsAfterASaveOnAMountWithAnotherBootTimeOffset(t *testing.T) {
 		return append(getPreviousPrefix(node), "unshare", "--time", "--boottime", "1000")
 	}
 	cluster.StartStoppedNodes()
-	err := lockAfterKilledJob(t, newFixture(t, cluster), func() { time.Sleep(time.Second) })
-	if err != nil {
-		require.ErrorIs(t, err, unix.EAGAIN)
-	}
-	knownbug.ExpectFailure(t, "loggers-5", err == nil, "the lock of a killed job ends before its save")
+	requireLockOutlastsSave(t, newFixture(t, cluster))
 }

@@ -140,7 +140,7 @@ signal.pause()`)
 func testAdoptedOrphanOfAnEarlierChildReadsSavedVersion(t *testing.T, f fixture) {
 	requireRoot(t)
 	saveFile(t, f.a+"/table", "old\n")
-	expectOutcome(t, "trailers-3", "old\n", "header\n", runShell(t, f.a, `unshare --pid --kill-child python3 -c "$1"`, `
+	require.Equal(t, "old\n", runShell(t, f.a, `unshare --pid --kill-child python3 -c "$1"`, `
 import os, subprocess, time
 shell = subprocess.Popen("exec 8<&0; read -r line; (read -r line <&8; exec cat table) &",
     shell=True, stdin=subprocess.PIPE, bufsize=0)

@@ -83,6 +83,7 @@ func testFatalSignalEndsBlockedCalls(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, "uncached")
 	closing, idle := startAppender(t, a), startAppender(t, a)
+	discardedCount := f.readMetric(t, 0, "vulcan_client_discarded_saves_total")
 	retryCounts := []int{f.readMetric(t, 0, metric), f.readMetric(t, 1, metric)}
 	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
 	closing.beginClose(t)
@@ -100,12 +101,17 @@ func testFatalSignalEndsBlockedCalls(t *testing.T, f fixture) {
 		require.ErrorContains(t, <-result, "terminated")
 	}
 	f.StartStoppedNodes()
-	waitUntil(t, "the accepted bytes are saved", func() bool { return loadFile(t, b) == "uncached+appended+appended" })
+	waitUntil(t, "the accepted bytes are in history", func() bool {
+		return f.readMetric(t, 0, "vulcan_client_discarded_saves_total") > discardedCount
+	})
+	require.Equal(t, "uncached", loadFile(t, a))
 }
 
 func testSaveOfKilledWriterKeepsNewerVersion(t *testing.T, f fixture) {
 	restartedA, restartedB := f.getPaths("restarted")
-	untouchedA, untouchedB := f.getPaths("untouched")
+	untouchedA, untouchedB := f.getPaths("file")
+	const metric = "vulcan_client_discarded_saves_total"
+	discardedCount := f.readMetric(t, 0, metric)
 	writers := []appender{startWriter(t, ">", restartedA), startWriter(t, ">", untouchedA)}
 	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
 	for _, writer := range writers {
@@ -115,12 +121,9 @@ func testSaveOfKilledWriterKeepsNewerVersion(t *testing.T, f fixture) {
 	// A version that consists of a hole needs no storage node.
 	require.NoError(t, os.Truncate(restartedB, 3))
 	f.StartStoppedNodes()
-	waitUntil(t, "the save without a conflict is committed", func() bool {
-		return loadFile(t, untouchedB) == "+appended"
-	})
-	waitUntil(t, "the other save has ended", func() bool {
-		return f.readMetric(t, 0, "vulcan_client_discarded_saves_total") > 0
-	})
+	require.Equal(t, "+appended", loadUnpublishedRevision(t, f))
+	require.Empty(t, loadFile(t, untouchedB))
+	waitUntil(t, "the other save has ended", func() bool { return f.readMetric(t, 0, metric) > discardedCount+1 })
 	require.Equal(t, "\x00\x00\x00", loadFile(t, restartedA))
 	require.Equal(t, "\x00\x00\x00", loadFile(t, restartedB))
 }

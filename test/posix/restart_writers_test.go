@@ -1,7 +1,7 @@
 package posix
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -11,61 +11,93 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// startOpeningJob starts a job that evaluates setup, and then one line of steps at each resume.
+func startOpeningJob(t *testing.T, f fixture, setup string, steps ...string) *steppedProgram {
+	job := startSteppedProgram(t, f.a, `
+from os import *
+root = sys.argv[1]
+exec(sys.argv[2])
+send_line("ready")
+for step in sys.argv[3:]:
+    wait_for_resume()
+    try:
+        send_line(eval(step))
+    except OSError as error:
+        send_line(error.strerror)`, append([]string{f.a, setup}, steps...)...)
+	job.requireLine("ready")
+	return job
+}
+
+func TestJobThatSpansARestartGetsNoStaleVersion(t *testing.T) {
+	requireRoot(t)
+	const stale = "Stale file handle"
+	f := newFixture(t, startCluster(t))
+	var steps, expected []string
+	for _, step := range [][2]string{
+		{`open(root + "/input", O_RDONLY)`, stale},
+		{`open(root + "/input", O_WRONLY | O_APPEND)`, stale},
+		{`stat(root + "/input")`, stale},
+		{`subprocess.run(["cat", root + "/input"]).returncode`, "1"},
+		{`write(open(root + "/log", O_WRONLY | O_APPEND), b"line")`, "4"},
+		{`close(open(root + "/lock", O_RDWR))`, "None"},
+		// Its working directory is still in the stopping mount.
+		{`write(open("early", O_WRONLY | O_CREAT), b"A"), open(root + "/early", O_RDONLY)`, stale},
+		{`write(open(root + "/late", O_WRONLY | O_CREAT), b"A"), open("late", O_RDONLY)`, stale},
+		{`close(output) or read(open(root + "/input", O_RDONLY), 10).decode()`, "AAAA"},
+	} {
+		steps, expected = append(steps, step[0]), append(expected, step[1])
+	}
+	job := startOpeningJob(t, f, `
+output = open("input", O_RDWR | O_CREAT | O_EXCL)
+write(output, b"AAAA")
+open("log", O_WRONLY | O_APPEND | O_CREAT)
+fcntl.flock(open("lock", O_RDWR | O_CREAT), fcntl.LOCK_SH)`, steps...)
+	startSuccessor(t, f, unix.SIGTERM)
+	require.Empty(t, loadFile(t, f.a+"/input"), "another job reads the saved version")
+	for index, step := range steps {
+		assert.Equal(t, expected[index], runJobStep(job), step)
+	}
+}
+
 func TestWritersAcrossARestartOfTheirMount(t *testing.T) {
 	requireRoot(t)
 	f := newFixture(t, startCluster(t))
-	openOldFile := func(name string, flags int) *os.File {
+	startWriter := func(name, content string) *steppedProgram {
 		saveFile(t, f.a+name, "........")
-		return openFile(t, f.a+name, flags)
+		setup := fmt.Sprintf(`output = open(root + %q, O_WRONLY); write(output, b%q)`, name, content)
+		return startOpeningJob(t, f, setup, "close(output)")
 	}
-	// The files are written after the restart, because the start of a process closes duplicates of them.
-	first, sole := openOldFile("/parts", os.O_WRONLY), openOldFile("/sole", os.O_WRONLY)
-	early, rewriter := openOldFile("/early", os.O_WRONLY), openOldFile("/whole", os.O_WRONLY)
-	simultaneous := openOldFile("/simultaneous", os.O_WRONLY)
-	input := openFile(t, f.a+"/input", os.O_RDWR|os.O_CREATE|os.O_EXCL)
+	first, sole := startWriter("/parts", "AAAA"), startWriter("/sole", "AAAA")
+	early, rewriter := startWriter("/early", "AAAA"), startWriter("/whole", "AAAAAAAA")
+	simultaneous := startWriter("/simultaneous", "CCCC")
 	startSuccessor(t, f, unix.SIGTERM)
-	for _, file := range []*os.File{first, sole, early, rewriter, rewriter} {
-		writeString(t, file, "AAAA")
+	openSecondWriter := func(name, content string) *os.File {
+		second := openFile(t, f.a+name, os.O_WRONLY)
+		writeStringAt(t, second, content, 4)
+		return second
 	}
 	for _, name := range []string{"/parts", "/whole"} {
-		second := openFile(t, f.a+name, os.O_WRONLY)
-		writeStringAt(t, second, "BBBB", 4)
-		require.NoError(t, second.Close())
+		require.NoError(t, openSecondWriter(name, "BBBB").Close())
 	}
-	require.ErrorIs(t, first.Close(), unix.EIO)
-	require.NoError(t, sole.Close())
-	require.NoError(t, rewriter.Close())
+	require.Equal(t, "Input/output error", runJobStep(first))
+	require.Equal(t, "None", runJobStep(sole))
+	require.Equal(t, "None", runJobStep(rewriter))
 	for name, expected := range map[string]string{"/parts": "....BBBB", "/sole": "AAAA....", "/whole": "AAAAAAAA"} {
 		require.Equal(t, expected, loadFile(t, f.b+name))
 	}
 
-	late := openFile(t, f.a+"/early", os.O_WRONLY)
-	writeStringAt(t, late, "BBBB", 4)
-	require.NoError(t, early.Close())
+	late := openSecondWriter("/early", "BBBB")
+	require.Equal(t, "None", runJobStep(early))
 	require.ErrorIs(t, late.Close(), unix.EIO)
 	require.Equal(t, "AAAA....", loadFile(t, f.b+"/early"))
 
-	// The last save still wins in a file that the predecessor does not write.
-	unrelated := openOldFile("/unrelated", os.O_WRONLY)
-	writeString(t, unrelated, "AAAA")
-	saveFile(t, f.b+"/unrelated", "remote")
-	require.NoError(t, unrelated.Close())
-
-	// This process is no recipient of a file that is not its temporary one.
-	writeString(t, simultaneous, makeRandomContent(4))
-	require.Equal(t, "........", loadFile(t, f.a+"/simultaneous"))
-	other := openFile(t, f.a+"/simultaneous", os.O_WRONLY)
-	writeStringAt(t, other, makeRandomContent(4), 4)
+	other := openSecondWriter("/simultaneous", "DDDD")
 	time.AfterFunc(blockedCallDuration, f.pauseStorageNodes(t))
-	results := make(chan error, 1)
-	go func() { results <- simultaneous.Close() }()
-	closeErrors := []error{other.Close(), <-results}
-	assert.Contains(t, closeErrors, nil)
-	assert.ErrorIs(t, errors.Join(closeErrors...), unix.EIO)
-
-	writeString(t, input, "AAAA")
-	tool := openFile(t, f.a+"/input", os.O_RDONLY)
-	expectOutcome(t, "record-4", "AAAA", "", readWholeFile(t, tool))
-	appendToFile(t, f.a+"/input", "BBBB")
-	expectOutcome(t, "record-4", "AAAABBBB", "AAAA", readWholeFile(t, input))
+	simultaneous.resumeProgram()
+	if err := other.Close(); err == nil {
+		simultaneous.requireLine("Input/output error")
+	} else {
+		require.ErrorIs(t, err, unix.EIO)
+		simultaneous.requireLine("None")
+	}
 }

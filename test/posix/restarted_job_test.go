@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
 
 // TestRestartedJob restarts a job on another mount while a storage outage delays the save of its killed mapping.
 func TestRestartedJob(t *testing.T) {
 	runCases(t, startCluster(t),
 		testTruncationSurvivesTheSaveOfAKilledMapping,
-		testStatDoesNotDiscardAKilledMapping,
+		testKilledMappingIsNotSavedAfterAStat,
 		testOpenWaitsForTheMappingOfTheSecondRun,
 		testStatDoesNotWaitForAKilledWorker,
 	)
@@ -24,14 +26,14 @@ func killMapperDuringOutage(t *testing.T, f fixture) (resumeStorage func()) {
 	job := startSteppedProgram(t, f.a, mapWithoutDescriptor)
 	job.requireLine("stored")
 	resumeStorage = f.pauseStorageNodes(t)
-	// Linux before 6.15 has no exit status of a reaped process.
+	// Before Linux 6.16 the writeback follows the exit, and a reaped process has no exit status.
 	require.NoError(t, job.command.Process.Signal(syscall.SIGTERM))
 	waitUntil(t, "the job has exited", job.hasExited)
 	return resumeStorage
 }
 
 // restartTimeout bounds how long a restarted job may wait for the save of its killed predecessor.
-const restartTimeout = 10 * time.Second
+const restartTimeout = filedata.CommitTimeout + 5*time.Second
 
 func requireSuccessWithinRestartTimeout(t *testing.T, call func() error) {
 	t.Helper()
@@ -71,13 +73,14 @@ func testTruncationSurvivesTheSaveOfAKilledMapping(t *testing.T, f fixture) {
 	require.Empty(t, loadFile(t, b))
 }
 
-func testStatDoesNotDiscardAKilledMapping(t *testing.T, f fixture) {
+func testKilledMappingIsNotSavedAfterAStat(t *testing.T, f fixture) {
 	_, b := f.getPaths("file")
 	resumeStorage := killMapperDuringOutage(t, f)
 	requireStatWithinRestartTimeout(t, b)
 	previous := loadFile(t, b)
 	resumeStorage()
-	waitUntil(t, "the mapping is saved", func() bool { return loadFile(t, b) != previous })
+	require.NotEqual(t, previous, loadUnpublishedRevision(t, f))
+	require.Equal(t, previous, loadFile(t, b))
 }
 
 func testOpenWaitsForTheMappingOfTheSecondRun(t *testing.T, f fixture) {
@@ -103,5 +106,6 @@ func testStatDoesNotWaitForAKilledWorker(t *testing.T, f fixture) {
 	job.requireLine("killed")
 	requireStatWithinRestartTimeout(t, b)
 	resumeStorage()
-	waitUntil(t, "the mapping is saved", func() bool { return loadFile(t, b) == "killed" })
+	require.Equal(t, "killed", loadUnpublishedRevision(t, f))
+	require.Equal(t, "before", loadFile(t, b))
 }

@@ -1,8 +1,10 @@
 package posix
 
 import (
-	"io"
+	"encoding/json"
+	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -12,130 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
-// longOutageDuration exceeds the time for which a lookup waits for the save of a killed process.
+// longOutageDuration is about that of a change of leader.
 const longOutageDuration = 7 * time.Second
-
-// TestResumedJob continues the output of a killed job whose appends an outage has delayed.
-func TestResumedJob(t *testing.T) {
-	runCases(t, startCluster(t),
-		testResumedAppenderCountsTheDelayedBytes,
-		testRemoteStatCountsTheDelayedBytes,
-		testRemoteAppenderWaitsForTheDelayedBytes,
-		testRemoteExtensionFollowsTheDelayedBytes,
-		testRemoteReaderWaitsForTheDelayedBytes,
-		testAppenderThatMissedTheDelayedBytesDropsThem,
-		testAppenderThatMissedADelayedRewriteDropsIt,
-		testStatWaitsForASecondDelayedAppend,
-		testKillDuringAChangeOfLeaderAnnouncesTheAppend,
-		testStatOutlastsALongOutage,
-		testStatCountsADelayedRewrite,
-		testLocalOpenCountsADelayedRewrite,
-		testStatOfABindMountCountsTheDelayedBytes,
-		testDelayedBytesLandBetweenFstatAndOpen,
-	)
-}
-
-func killAppenderDuringOutage(t *testing.T, f fixture) (resumeStorage func()) {
-	job := startUnsavedWriter(t, f, "os.O_APPEND", "")
-	resumeStorage = f.pauseStorageNodes(t)
-	job.killProcess()
-	return resumeStorage
-}
-
-// killWriterDuringOutage kills a job that has written 100 bytes to the existing file through an open with flags.
-func killWriterDuringOutage(t *testing.T, f fixture, flags string) (resumeStorage func()) {
-	job := startSteppedProgram(t, f.a, `
-os.write(os.open("file", os.O_WRONLY | `+flags+`), os.urandom(100))
-send_line("written")
-signal.pause()`)
-	job.requireLine("written")
-	resumeStorage = f.pauseStorageNodes(t)
-	job.killProcess()
-	return resumeStorage
-}
-
-// readSizeWithoutDelayedBytes returns the size in the reply to a lookup of path, which waits for only 5 s.
-func readSizeWithoutDelayedBytes(t *testing.T, path string) int64 {
-	var status unix.Statx_t
-	require.NoError(t, unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status))
-	return int64(status.Size)
-}
-
-func testResumedAppenderCountsTheDelayedBytes(t *testing.T, f fixture) {
-	time.AfterFunc(blockedCallDuration, killAppenderDuringOutage(t, f))
-	require.EqualValues(t, len(t.Name()), statFile(t, openFile(t, f.a+"/file", os.O_WRONLY|os.O_APPEND)).Size)
-}
-
-func testRemoteStatCountsTheDelayedBytes(t *testing.T, f fixture) {
-	time.AfterFunc(blockedCallDuration/2, killAppenderDuringOutage(t, f))
-	require.EqualValues(t, len(t.Name()), statPath(t, f.b+"/file").Size)
-}
-
-func testRemoteAppenderWaitsForTheDelayedBytes(t *testing.T, f fixture) {
-	time.AfterFunc(longOutageDuration, killAppenderDuringOutage(t, f))
-	require.EqualValues(t, len(t.Name()), statFile(t, openFile(t, f.b+"/file", os.O_WRONLY|os.O_APPEND)).Size)
-}
-
-func testRemoteExtensionFollowsTheDelayedBytes(t *testing.T, f fixture) {
-	time.AfterFunc(longOutageDuration, killAppenderDuringOutage(t, f))
-	output := openFile(t, f.b+"/file", os.O_RDWR)
-	size, err := output.Seek(0, io.SeekEnd)
-	require.NoError(t, err)
-	require.NoError(t, output.Truncate(size+1))
-	require.NoError(t, output.Close())
-	require.Equal(t, t.Name()+"\x00", loadFile(t, f.b+"/file"))
-}
-
-func testRemoteReaderWaitsForTheDelayedBytes(t *testing.T, f fixture) {
-	time.AfterFunc(longOutageDuration, killAppenderDuringOutage(t, f))
-	statPath(t, f.b+"/file")
-	require.Equal(t, t.Name(), loadFile(t, f.b+"/file"))
-}
-
-func testAppenderThatMissedADelayedRewriteDropsIt(t *testing.T, f fixture) {
-	const metric = "vulcan_client_discarded_saves_total"
-	job, b := startUnsavedWriter(t, f, "os.O_TRUNC", ""), f.b+"/file"
-	discardedCount, resumeStorage := f.readMetric(t, 0, metric), f.pauseStorageNodes(t)
-	job.killProcess()
-	offset := readSizeWithoutDelayedBytes(t, b)
-	output := openFile(t, b, os.O_WRONLY|os.O_APPEND)
-	resumeStorage()
-	waitUntil(t, "the delayed save has ended", func() bool {
-		return f.readMetric(t, 0, metric) > discardedCount || statPath(t, b).Size != offset
-	})
-	writeString(t, output, t.Name()[offset:])
-	require.NoError(t, output.Close())
-	require.Equal(t, t.Name(), loadFile(t, b))
-}
-
-func testAppenderThatMissedTheDelayedBytesDropsThem(t *testing.T, f fixture) {
-	a, b := f.getPaths("file")
-	resumeStorage := killAppenderDuringOutage(t, f)
-	require.Zero(t, readSizeWithoutDelayedBytes(t, b))
-	output := openFile(t, b, os.O_WRONLY|os.O_APPEND)
-	resumeStorage()
-	require.Empty(t, loadFile(t, a)) // This open waits for the delayed save.
-	_, err := output.WriteString(t.Name() + " resumed")
-	require.NoError(t, err)
-	require.NoError(t, output.Close())
-	require.Equal(t, t.Name()+" resumed", loadFile(t, a))
-}
-
-func testStatWaitsForASecondDelayedAppend(t *testing.T, f fixture) {
-	a, b := f.getPaths("file")
-	openFile(t, b, os.O_WRONLY|os.O_CREATE) // It keeps that mount's state of the file.
-	resumeStorage := killAppenderDuringOutage(t, f)
-	require.Zero(t, readSizeWithoutDelayedBytes(t, b))
-	resumeStorage()
-	require.Equal(t, t.Name(), loadFile(t, a))
-	time.AfterFunc(blockedCallDuration/2, killWriterDuringOutage(t, f, "os.O_APPEND"))
-	require.EqualValues(t, len(t.Name())+100, statPath(t, b).Size)
-}
 
 func pauseMetadataNodes(t *testing.T, f fixture) (resumeMetadata func()) {
 	nodes := f.ListNodes(localcluster.RoleMeta)
@@ -152,126 +37,199 @@ func pauseMetadataNodes(t *testing.T, f fixture) (resumeMetadata func()) {
 	return resumeMetadata
 }
 
-func testKillDuringAChangeOfLeaderAnnouncesTheAppend(t *testing.T, f fixture) {
-	job := startUnsavedWriter(t, f, "os.O_APPEND", "")
-	resumeStorage, resumeMetadata := f.pauseStorageNodes(t), pauseMetadataNodes(t, f)
-	require.NoError(t, job.command.Process.Kill())
-	time.Sleep(blockedCallDuration)
-	require.False(t, job.hasExited(), "the exit precedes the announcement")
-	resumeMetadata()
-	waitUntil(t, "the job has exited", job.hasExited)
-	time.AfterFunc(blockedCallDuration, resumeStorage)
-	require.EqualValues(t, len(t.Name()), statFile(t, openFile(t, f.b+"/file", os.O_WRONLY|os.O_APPEND)).Size)
+var outageKinds = map[string]func(*testing.T, fixture) (resume func()){
+	"Storage":  func(t *testing.T, f fixture) func() { return f.pauseStorageNodes(t) },
+	"Metadata": pauseMetadataNodes,
 }
 
-func testStatOutlastsALongOutage(t *testing.T, f fixture) {
-	time.AfterFunc(longOutageDuration, killAppenderDuringOutage(t, f))
-	require.EqualValues(t, len(t.Name()), statPath(t, f.b+"/file").Size)
+// killedJob has unsaved changes to the file "file", whose saved content is "saved;".
+type killedJob struct {
+	*steppedProgram
+	fixture
+	name string
+	// unsavedContent is the content of the file with those changes.
+	unsavedContent string
 }
 
-func testStatCountsADelayedRewrite(t *testing.T, f fixture) {
-	a, b := f.getPaths("file")
-	for _, path := range []string{b, a} {
-		saveFile(t, a, "the previous version")
-		reader := openFile(t, path, os.O_RDONLY)
-		resumeStorage := killWriterDuringOutage(t, f, "os.O_TRUNC")
-		require.EqualValues(t, len("the previous version"), statFile(t, reader).Size)
-		time.AfterFunc(longOutageDuration, resumeStorage)
-		require.EqualValues(t, 100, statPath(t, path).Size, path)
+func startKilledJob(t *testing.T, cluster *testcluster.Cluster, name, program, unsavedContent string) killedJob {
+	f := newFixture(t, cluster)
+	saveFile(t, f.a+"/file", "saved;")
+	job := startSteppedProgram(t, f.a, program+"\nsend_line('written')\nwait_for_resume()\nos.fsync(output)")
+	job.requireLine("written")
+	return killedJob{job, f, name, unsavedContent}
+}
+
+const appendUnsavedBytes = `output = os.open("file", os.O_WRONLY | os.O_APPEND); os.write(output, b"killed;")`
+
+func startJobsOfEachKind(t *testing.T, cluster *testcluster.Cluster) (jobs []killedJob) {
+	for _, kind := range [][3]string{
+		{"append in fsync", appendUnsavedBytes, "saved;killed;"},
+		{"append", appendUnsavedBytes, "saved;killed;"},
+		{"rewrite", `os.write(os.open("file", os.O_WRONLY | os.O_TRUNC), b"new")`, "new"},
+		{"extension", `os.pwrite(os.open("file", os.O_RDWR), b"more", 6)`, "saved;more"},
+		{"lock", `output = os.open("file", os.O_RDWR); fcntl.lockf(output, 2); os.write(output, b"L")`, "Laved;"},
+		{"mapping", `mapping = mmap.mmap(os.open("file", os.O_RDWR), 0); mapping[:1] = b"M"`, "Maved;"},
+		{"several files", `
+for name in ["1", "2", "3", "file", "4", "5", "6"]:
+    os.write(os.open(name, os.O_WRONLY | os.O_APPEND | os.O_CREAT), name.encode())`, "saved;file"},
+	} {
+		jobs = append(jobs, startKilledJob(t, cluster, kind[0], kind[1], kind[2]))
+	}
+	return jobs
+}
+
+// killJobs kills the first of jobs in an fsync, and the others outside of any call.
+func killJobs(t *testing.T, jobs []killedJob) {
+	jobs[0].resumeProgram()
+	waitForSystemCall(t, fmt.Sprint("/proc/", jobs[0].command.Process.Pid), unix.SYS_FSYNC)
+	for _, job := range jobs {
+		require.NoError(t, job.command.Process.Kill())
 	}
 }
 
-func testLocalOpenCountsADelayedRewrite(t *testing.T, f fixture) {
-	for _, flags := range []int{os.O_WRONLY | os.O_APPEND, os.O_RDWR, os.O_RDONLY} {
-		saveFile(t, f.a+"/file", "the previous version")
-		time.AfterFunc(2*blockedCallDuration, killWriterDuringOutage(t, f, "os.O_TRUNC"))
-		require.Equal(t, 100, seekFile(t, openFile(t, f.a+"/file", flags), io.SeekEnd), "flags %#x", flags)
+// loadUnpublishedRevision waits for such a revision of "file", and returns its content.
+func loadUnpublishedRevision(t *testing.T, f fixture) string {
+	runCommand := func(arguments string) string { return runShell(t, f.b, `"$1" `+arguments, f.Executable) }
+	var revisions []client.Revision
+	waitUntil(t, "history has the unpublished revision", func() bool {
+		require.NoError(t, json.Unmarshal([]byte(runCommand("history --json "+f.b+"/file")), &revisions))
+		revisions = slices.DeleteFunc(revisions, func(revision client.Revision) bool {
+			return revision.Status != client.RevisionUnpublished
+		})
+		return len(revisions) > 0
+	})
+	require.Len(t, revisions, 1)
+	runCommand(fmt.Sprintf("restore --revision %s --to %s/restored %[2]s/file", revisions[0].ID, f.b))
+	return loadFile(t, f.b+"/restored")
+}
+
+func TestKilledJobExitsAfterItsCommit(t *testing.T) {
+	cluster := startCluster(t)
+	for name, beginOutage := range outageKinds {
+		t.Run(name, func(t *testing.T) {
+			jobs := startJobsOfEachKind(t, cluster)
+			resume := beginOutage(t, jobs[0].fixture)
+			killJobs(t, jobs)
+			time.Sleep(longOutageDuration)
+			for _, job := range jobs {
+				assert.False(t, job.hasExited(), job.name)
+			}
+			resume()
+			for _, job := range jobs {
+				waitUntil(t, "the job has exited", job.hasExited)
+				assert.Equal(t, job.unsavedContent, loadFile(t, job.b+"/file"), job.name)
+			}
+		})
 	}
 }
 
-func testStatOfABindMountCountsTheDelayedBytes(t *testing.T, f fixture) {
-	requireRoot(t)
-	target := t.TempDir() + "/bound"
-	saveFile(t, target, "")
-	saveFile(t, f.a+"/file", "")
-	require.NoError(t, unix.Mount(f.b+"/file", target, "", unix.MS_BIND, ""))
-	defer func() { require.NoError(t, unix.Unmount(target, unix.MNT_DETACH)) }()
-	time.AfterFunc(blockedCallDuration, killWriterDuringOutage(t, f, "os.O_APPEND"))
-	require.EqualValues(t, 100, statPath(t, target).Size)
+func TestKilledJobThatMissesItsDeadlineIsSavedToHistory(t *testing.T) {
+	cluster := startCluster(t)
+	for name, beginOutage := range outageKinds {
+		t.Run(name, func(t *testing.T) {
+			jobs := startJobsOfEachKind(t, cluster)
+			resume := beginOutage(t, jobs[0].fixture)
+			killJobs(t, jobs)
+			for _, job := range jobs {
+				waitUntil(t, "the job has exited", job.hasExited)
+				if name == "Storage" {
+					assert.EqualValues(t, len("saved;"), statPath(t, job.a+"/file").Size, job.name)
+					assert.EqualValues(t, len("saved;"), statPath(t, job.b+"/file").Size, job.name)
+				}
+			}
+			resume()
+			requireChangesAreOnlyInHistory(t, jobs)
+		})
+	}
 }
 
-func testDelayedBytesLandBetweenFstatAndOpen(t *testing.T, f fixture) {
-	a, b := f.getPaths("file")
-	earlier := openFile(t, b, os.O_RDONLY|os.O_CREATE)
-	resumeStorage := killAppenderDuringOutage(t, f)
-	offset := statFile(t, earlier).Size
-	resumeStorage()
-	loadFile(t, a)
-	appendToFile(t, b, t.Name()[offset:])
-	expectOutcome(t, "record-1", t.Name(), t.Name()+t.Name(), loadFile(t, b))
+func requireChangesAreOnlyInHistory(t *testing.T, jobs []killedJob) {
+	for _, job := range jobs {
+		appendToFile(t, job.b+"/file", "resumed")
+		assert.Equal(t, job.unsavedContent, loadUnpublishedRevision(t, job.fixture), job.name)
+		assert.Equal(t, "saved;resumed", loadFile(t, job.a+"/file"), job.name)
+	}
 }
 
-func TestDelayedAppendEndsWithItsSession(t *testing.T) {
+func TestKilledJobIsSavedToHistoryAfterItsSessionHasExpired(t *testing.T) {
 	f := startClusterWithShortSessions(t)
-	a, b := f.getPaths("file")
-	resumeStorage := killAppenderDuringOutage(t, f)
-	sessionHolder := startSteppedProgram(t, f.a, `
+	jobs := startJobsOfEachKind(t, f.Cluster)
+	startSteppedProgram(t, f.a, `
 fcntl.flock(os.open("lock", os.O_RDONLY | os.O_CREAT), fcntl.LOCK_EX)
 send_line("locked")
-signal.pause()`)
-	sessionHolder.requireLine("locked")
-	var output *os.File
+signal.pause()`).requireLine("locked")
+	resumeStorage := f.pauseStorageNodes(t)
+	killJobs(t, jobs)
+	for _, job := range jobs {
+		waitUntil(t, "the job has exited", job.hasExited)
+	}
 	runWhilePaused(t, f, 0, func() {
 		require.NoError(t, syscall.Flock(int(openFile(t, f.b+"/lock", os.O_RDWR).Fd()), syscall.LOCK_EX))
-		output = openFile(t, b, os.O_WRONLY|os.O_APPEND)
-		require.Zero(t, statFile(t, output).Size)
 	})
 	resumeStorage()
-	require.Empty(t, loadFile(t, a)) // This open waits for the delayed save.
-	writeString(t, output, t.Name()+" resumed")
-	require.NoError(t, output.Close())
-	require.Equal(t, t.Name()+" resumed", loadFile(t, a))
+	requireChangesAreOnlyInHistory(t, jobs)
 }
 
-func TestLookupsOutlastTheAnnouncementOfAPausedMount(t *testing.T) {
-	f := newFixture(t, startCluster(t))
-	killAppenderDuringOutage(t, f)
-	runWhilePaused(t, f, 0, func() {
-		requireSuccessWithinRestartTimeout(t, func() (err error) {
-			for count := 0; count < 10 && err == nil; count++ {
-				err = unix.Access(f.b+"/file", unix.F_OK)
-			}
-			return err
-		})
-	})
-}
+func TestLivingProcessesBesideAKilledJobThatMissesItsDeadline(t *testing.T) {
+	cluster := startCluster(t)
+	startAppendingJob := func() killedJob { return startKilledJob(t, cluster, "", appendUnsavedBytes, "") }
+	beforeFstat, beforeLocalResume := startAppendingJob(), startAppendingJob()
+	earlier := openFile(t, beforeFstat.b+"/file", os.O_RDONLY)
 
-func TestStatOfADelayedAppendTimesOut(t *testing.T) {
-	f := newFixture(t, testcluster.Start(t, testcluster.Options{
-		StorageCount: 3, MountCount: 2,
-		Configure: func(_ localcluster.Node, file *config.File) { file.Client.Timeout.Duration = longOutageDuration },
-	}))
-	killAppenderDuringOutage(t, f)
-	_, err := os.Stat(f.b + "/file")
-	require.ErrorIs(t, err, syscall.EIO)
-	require.NoError(t, os.Remove(f.b+"/file"))
-}
+	shared := newFixture(t, cluster)
+	var appenders []*steppedProgram
+	for _, record := range []string{"living;", "killed;"} {
+		appenders = append(appenders, startSteppedProgram(t, shared.a, `
+output = os.open("file", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+for index in range(3):
+    send_line(index)
+    wait_for_resume()
+    os.write(output, b"%d %s" % (index, sys.argv[1].encode()))
+os.close(output)
+send_line("closed")`, record))
+		appenders[len(appenders)-1].requireLine("0")
+	}
+	for _, appender := range slices.Concat(appenders, appenders) {
+		runJobStep(appender)
+	}
 
-func TestWaitForAnExpiredAppendDoesNotShortenTheNext(t *testing.T) {
-	const clientTimeout = 2 * longOutageDuration
-	f := newFixture(t, testcluster.Start(t, testcluster.Options{
-		StorageCount: 3, MountCount: 2,
-		Configure: func(_ localcluster.Node, file *config.File) {
-			file.Client.Timeout.Duration, file.Meta.SessionTimeout.Duration = clientTimeout, 4*time.Second
-		},
-	}))
-	a, b := f.getPaths("file")
-	resumeStorage := killAppenderDuringOutage(t, f)
-	timeout := time.After(clientTimeout + blockedCallDuration)
-	runWhilePaused(t, f, 0, func() { require.Zero(t, statPath(t, b).Size) })
+	inherited := newFixture(t, cluster)
+	parent := startSteppedProgram(t, inherited.a, `
+output = os.open("file", os.O_WRONLY | os.O_CREAT)
+os.write(output, b"parent;")
+child = os.fork()
+if child == 0:
+    send_line(os.write(output, b"child;"))
+    signal.pause()
+wait_for_resume()
+os.kill(child, signal.SIGKILL)
+send_line(os.wait()[1])
+wait_for_resume()
+os.write(output, b"end")
+os.close(output)
+send_line("closed")`)
+	parent.requireLine("6")
+
+	resumeStorage := shared.pauseStorageNodes(t)
+	parent.resumeProgram()
+	killJobs(t, []killedJob{beforeFstat, beforeLocalResume})
+	appenders[1].killProcess()
+	parent.requireLine("9")
+	waitUntil(t, "the jobs have exited", func() bool { return beforeFstat.hasExited() && beforeLocalResume.hasExited() })
+	require.EqualValues(t, len("saved;"), statFile(t, earlier).Size)
+	resumed := openFile(t, beforeLocalResume.a+"/file", os.O_WRONLY|os.O_APPEND)
+	require.EqualValues(t, len("saved;"), statFile(t, resumed).Size)
 	resumeStorage()
-	require.Empty(t, loadFile(t, a))
-	<-timeout
-	time.AfterFunc(blockedCallDuration, killWriterDuringOutage(t, f, "os.O_APPEND"))
-	require.EqualValues(t, 100, statFile(t, openFile(t, b, os.O_WRONLY|os.O_APPEND)).Size)
+
+	writeString(t, resumed, "resumed")
+	require.NoError(t, resumed.Close())
+	require.Equal(t, "saved;killed;", loadUnpublishedRevision(t, beforeLocalResume.fixture))
+	require.Equal(t, "saved;resumed", loadFile(t, beforeLocalResume.b+"/file"))
+	require.Equal(t, "saved;killed;", loadUnpublishedRevision(t, beforeFstat.fixture))
+	require.Equal(t, "saved;", loadFile(t, beforeFstat.b+"/file"))
+	require.Equal(t, "closed", runJobStep(appenders[0]))
+	require.Equal(t, "0 living;1 living;2 living;", loadFile(t, shared.b+"/file"))
+	require.Contains(t, loadUnpublishedRevision(t, shared), "1 killed;")
+	require.Equal(t, "closed", runJobStep(parent))
+	require.Equal(t, "parent;child;end", loadFile(t, inherited.b+"/file"))
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/mountcall"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
@@ -76,7 +75,7 @@ func (fs *fileSystem) submitCall(
 	}
 	call := &mountCall{request: request, finished: make(chan struct{})}
 	process := procfs.FindProcess(threadID(input.Pid)) // A former lock holder must change nothing.
-	call.ctx, call.cancel = context.WithCancel(openfile.WithThreads(context.Background(), process))
+	call.ctx, call.cancel = context.WithCancel(procfs.WithThreads(context.Background(), process))
 	call.mu.context = mountcall.Context{
 		Core: fs.client, Files: fs.files.NewUncachedTable(), Caller: caller, Directory: directory.inode.number,
 		MountRoot: fs.nodes.get(fuse.FUSE_ROOT_ID).inode.number,

@@ -67,7 +67,7 @@ func isExtensionVisible(status filedata.Status, savedID uint64) bool {
 
 // hasCurrentChangesLocked reports whether w has unsaved changes of the newest version.
 func (w *workingCopy) hasCurrentChangesLocked() bool {
-	return w.status.Dirty && w.failure == nil && w.status.Base.ID == w.file.getNewestIDLocked()
+	return w.status.Dirty && w.isUsableLocked() && w.status.Base.ID == w.file.getNewestIDLocked()
 }
 
 func (w *workingCopy) isPreviewedLocked() bool {

@@ -3,6 +3,8 @@ package openfile
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"strings"
 	"syscall"
 
@@ -23,11 +25,11 @@ const splitDatabaseReason = "the caller has opened another file of the database 
 func (h *Handle) checkEarlierMountAtOpen(ctx context.Context) error {
 	f := h.file
 	earlierName, hasEarlierFile := applications.FindEarlierName(f.getEntry().name, h.IsWritable())
-	registry := f.table.lockHolders.registry
+	registry := f.table.lockHolders.Registry
 	if !hasEarlierFile || registry == nil {
 		return nil
 	}
-	device, err := registry.getDevice()
+	device, err := registry.GetDevice()
 	if err != nil {
 		return err
 	}
@@ -41,7 +43,7 @@ func (h *Handle) checkEarlierMountAtOpen(ctx context.Context) error {
 // checkEarlierMountAtDotLock fails with ENOLCK if thread's process has opened the SQLite database of entry through a
 // replaced mount. That mount would not notice the dot lock, and so would not refresh its working copy.
 func (t *Table) checkEarlierMountAtDotLock(ctx context.Context, thread procfs.ThreadID, entry directoryEntry) error {
-	inode, err := t.findDatabaseOfEarlierMount(ctx, thread, entry, false)
+	inode, err := t.findDatabaseOfEarlierMount(ctx, thread, entry)
 	if inode == 0 {
 		return err
 	}
@@ -50,11 +52,11 @@ func (t *Table) checkEarlierMountAtDotLock(ctx context.Context, thread procfs.Th
 }
 
 // findDatabaseOfEarlierMount returns the inode of entry if that is an SQLite database which thread's process has opened
-// through a replaced mount, and otherwise 0. A database is empty until its first transaction is saved.
+// through a replaced mount, and otherwise 0.
 func (t *Table) findDatabaseOfEarlierMount(
-	ctx context.Context, thread procfs.ThreadID, entry directoryEntry, acceptsEmptyFile bool,
+	ctx context.Context, thread procfs.ThreadID, entry directoryEntry,
 ) (ids.Inode, error) {
-	registry := t.lockHolders.registry
+	registry := t.lockHolders.Registry
 	if registry == nil || thread == 0 {
 		return 0, nil
 	}
@@ -62,12 +64,9 @@ func (t *Table) findDatabaseOfEarlierMount(
 	if !isFound {
 		return 0, err
 	}
-	device, err := registry.getDevice()
+	device, err := registry.GetDevice()
 	if err != nil || !procfs.HasFileOfReplacedMount(thread, device, uint64(state.GetInode()), entry.name) {
 		return 0, err
-	}
-	if acceptsEmptyFile && state.Attributes.Size == 0 {
-		return state.GetInode(), nil
 	}
 	f := t.AcquireFile(state)
 	defer f.Release()
@@ -77,29 +76,41 @@ func (t *Table) findDatabaseOfEarlierMount(
 	return f.number, nil
 }
 
+// errUnreachableDatabase means that a transaction cannot be saved before the end of its dot lock.
+var errUnreachableDatabase = fmt.Errorf("a transaction spans a restart of the mount, which may not trace its process; "+
+	"open the database again: %w", syscall.EIO)
+
 // saveDatabaseInPredecessor saves the database of the dot lock name in directory, if that lock exists and thread's
 // process has opened the database through a stopping mount.
 func (t *Table) saveDatabaseInPredecessor(
 	ctx context.Context, thread procfs.ThreadID, directory ids.Inode, name string,
 ) error {
-	registry := t.lockHolders.registry
+	registry := t.lockHolders.Registry
 	databaseName, isLockName := strings.CutSuffix(name, applications.SQLiteDotLockSuffix)
-	if !isLockName || registry == nil || len(*registry.predecessorFiles.Load()) == 0 {
+	if !isLockName || thread == 0 || !registry.IsRestarting() {
 		return nil
 	}
-	inode, err := t.findDatabaseOfEarlierMount(ctx, thread, directoryEntry{directory, databaseName}, true)
-	if inode == 0 {
+	process := procfs.FindProcess(thread)
+	state, isFound, err := t.lookUpRegularFile(ctx, directoryEntry{directory, databaseName})
+	if !isFound || registry.FindWriter(thread, state.GetInode(), syscall.O_RDWR) != process {
 		return err
 	}
 	if _, err := t.client.Meta.Lookup(ctx, nil, directory, name); errors.Is(err, syscall.ENOENT) {
 		return nil
 	}
-	device, err := registry.getDevice()
-	if err == nil {
-		err = procfs.SyncDescriptors(procfs.FindProcess(thread), databaseName, uint64(inode), device)
+	f := t.AcquireFile(state)
+	defer f.Release()
+	// A database is empty until its first transaction is saved.
+	isDatabase, err := f.hasMagic(ctx, applications.SQLiteDatabaseMagic)
+	if !isDatabase && state.Attributes.Size > 0 {
+		return err
 	}
-	if errors.Is(err, syscall.EPERM) { // The mount may not trace the process, which by default has called fsync itself.
-		return nil
+	device, err := registry.GetDevice()
+	if err == nil {
+		err = procfs.SyncDescriptors(process, databaseName, uint64(f.number), device)
+	}
+	if errors.Is(err, fs.ErrPermission) || !procfs.CanListDescriptors(process) {
+		return fmt.Errorf("database %q: %w", databaseName, errUnreachableDatabase)
 	}
 	return err
 }

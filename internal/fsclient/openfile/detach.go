@@ -2,192 +2,130 @@ package openfile
 
 import (
 	"context"
-	"errors"
-	"sync"
+	"maps"
+	"slices"
+	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
-// A save continues after its caller is killed: the bytes were accepted, may be those of other
-// processes, and must be saved before the caller's locks end. But the job may be restarted once
-// the caller has exited, and the orphaned save must not replace the new job's output. A commit
-// that is in flight cannot be changed, so the first attempt of every save is conditional.
+// A job may be restarted as soon as its killed process has exited, so no save of that process may take effect later.
+// The kernel does not let it exit during a request. The mount therefore replies only once its changes are committed,
+// or once their deadline has passed. They are then abandoned, as abandoned_changes.go describes.
 
-// orphanState is set if no process waits for the save of the present changes of a working copy. File.mu guards it.
-type orphanState struct {
-	// versionID is the newest version that was known when the last caller left.
-	versionID uint64
-	// editCount is handOffState.editCount at that time, which is never 0. A later edit has a living writer.
-	editCount uint64
-	// session was the client's at that time.
-	session ids.SessionID
-	// hasKilledCaller is set if a killed process has left the save. isMappingKilled is set once the handle of a killed
-	// process on a mapped view is in its Close, and hasLivingMapping if another process had a mapping then.
-	hasKilledCaller, isMappingKilled, hasLivingMapping bool
-}
+// killedExitTimeout is how long an outage usually delays the exit of a killed process.
+const killedExitTimeout = filedata.CommitTimeout + filedata.DeadlineTolerance
 
-func (w *workingCopy) isOrphanedLocked() bool { return w.orphan.editCount == w.handOff.editCount }
+// callerKey has the context of the caller in the context of the work of runDetached.
+type callerKey struct{}
 
-// markOrphanedLocked keeps the mark of changes that have no living writer left, because their job may have been
-// restarted since.
-func (w *workingCopy) markOrphanedLocked() {
-	if !w.isOrphanedLocked() || w.hasLivingWriterLocked() {
-		w.orphan = orphanState{versionID: w.file.getNewestIDLocked(), editCount: w.handOff.editCount}
-		w.orphan.session = w.file.table.client.Session.ID()
-	}
-}
-
-// hasLivingWriterLocked is hasOpenHandleLocked, except for a descriptor that has outlived all its killed writers.
-func (w *workingCopy) hasLivingWriterLocked() bool {
-	isAlive := !w.orphan.hasKilledCaller
-	for writer := range w.writers {
-		isAlive = isAlive ||
-			!writer.isWriteback && !procfs.IsExiting(writer.process) && !procfs.HasEnded(writer.process)
-	}
-	return isAlive && w.hasOpenHandleLocked()
-}
-
-// savedHandleKey has the *Handle in the context of its own save. Any other save acts for an unrelated process.
-type savedHandleKey struct{}
-
-// isSaveOrphanedLocked reports whether no living process has made the changes of w, or has asked for the save in ctx.
-func (w *workingCopy) isSaveOrphanedLocked(ctx context.Context) bool {
-	if h, isOwnSave := ctx.Value(savedHandleKey{}).(*Handle); isOwnSave && w.isUsedByLocked(h) {
-		return w.isOrphanedLocked() && !w.hasOpenHandleLocked()
-	}
-	return w.isOrphanedLocked() && !w.hasLivingWriterLocked()
-}
-
-// detachedCall is the value of detachedCallKey in the context of the work of runDetached.
-type detachedCall struct {
-	// overwriteMu guards isKilled. It is held during an unconditional commit, which a killed caller must wait for.
-	overwriteMu sync.Mutex
-	isKilled    bool
-}
-
-type detachedCallKey struct{}
-
-// runDetached runs work, which saves copies, to its end. In a mount it returns as soon as ctx
-// ends, which means that the caller was killed. copies may belong to other files.
+// runDetached runs work, which saves copies, to its end. In a mount, the end of ctx means that the caller was killed or
+// has timed out. It then waits only for the caller's own changes. copies may belong to other files.
 func (f *File) runDetached(ctx context.Context, copies []*workingCopy, work func(context.Context) error) error {
 	if f.table.cache == nil || ctx.Done() == nil {
 		return work(ctx)
 	}
-	var err error
-	call, done := new(detachedCall), make(chan struct{})
-	go func() {
-		defer close(done)
-		err = work(context.WithValue(context.WithoutCancel(ctx), detachedCallKey{}, call))
-	}()
+	result := make(chan error, 1)
+	go func() { result <- work(context.WithValue(context.WithoutCancel(ctx), callerKey{}, ctx)) }()
 	select {
-	case <-done:
+	case err := <-result:
 		return err
 	case <-ctx.Done():
 	}
-	call.overwriteMu.Lock()
-	call.isKilled = true
-	hasUnsavedChanges, exitDelay := false, releaseTimeout
-	var announcements []<-chan struct{}
-	for _, w := range copies {
-		w.file.mu.Lock()
-		needsAnnouncement := w.mayBeResumedLocked() && !w.isOrphanedLocked()
-		w.markOrphanedLocked()
-		w.orphan.hasKilledCaller = true
-		hasUnsavedChanges = hasUnsavedChanges || w.status.Dirty
-		w.file.mu.Unlock()
-		if needsAnnouncement {
-			announcements = append(announcements, w.file.announceDelayedAppend(done))
-			exitDelay = pendingSaveTimeout // It covers a change of leader.
-		}
-	}
-	call.overwriteMu.Unlock()
-	if hasUnsavedChanges {
-		f.table.recordOrphanedSave(ctx, done).waitForAnnouncements(announcements, exitDelay)
+	if threads := procfs.GetThreads(ctx); len(threads) > 0 {
+		f.table.waitForChangesOfKilledThread(ctx, threads[0], copies)
 	}
 	return ctx.Err()
 }
 
-// orphanMapping runs before the save of a Close, for which no process waits. That save may replace the present
-// version only if the process that used the mapping has outlived its commit, which is then not a restarted job's.
-func (h *Handle) orphanMapping(ctx context.Context) {
-	f := h.file
-	f.mu.Lock()
-	w, process := h.view.mapping.copy, h.getMappingProcessLocked()
-	if w == nil || !w.hasMappedStoresLocked() || w.isOrphanedLocked() {
-		f.mu.Unlock()
+// waitForChangesOfKilledThread returns when no change of thread's process to copies can still be committed.
+func (t *Table) waitForChangesOfKilledThread(ctx context.Context, thread procfs.ThreadID, copies []*workingCopy) {
+	process := procfs.FindProcess(thread)
+	hasOwnChangesLocked := func(w *workingCopy) bool {
+		isClosedByThread := func(h *Handle) bool { return w.isUsedByLocked(h) && h.lastCloser.Load() == uint32(thread) }
+		return w.isSavedAtExitLocked(process) ||
+			w.hasMappedStoresLocked() && slices.ContainsFunc(w.file.handles, isClosedByThread)
+	}
+	copies = slices.DeleteFunc(slices.Clone(copies), func(w *workingCopy) bool {
+		return !evaluate(w.file, func() bool { return hasOwnChangesLocked(w) })
+	})
+	if len(copies) == 0 {
 		return
 	}
-	w.markOrphanedLocked()
-	orphan := w.orphan
-	f.mu.Unlock()
-	start := procfs.ReadStart(process)
-	if !procfs.IsRunning(start) || f.retryDuringOutage(ctx, func() error { return f.Refresh(ctx) }) != nil {
-		return
+	// All files of the process have one deadline, so their saves start now. The Flush of a locked file must order
+	// its save after the others.
+	deadline := time.Now().Add(filedata.CommitTimeout)
+	otherCopies := t.listEditedCopies(func(w *workingCopy) bool {
+		earlier, hasDeadline := w.killed.deadlines[process]
+		if hasDeadline {
+			deadline = earlier
+		}
+		return !hasDeadline && w.isSavedAtExitLocked(process) && !w.hasLockLocked() && !slices.Contains(copies, w)
+	})
+	for _, w := range slices.Concat(copies, otherCopies) {
+		w.setDeadline(process, deadline)
 	}
-	newestID := evaluate(f, f.getNewestIDLocked)
-	isRunning := procfs.IsRunning(start)
+	for _, w := range otherCopies {
+		go func() { // The Flush of w reports a failure.
+			_ = w.saveCompletedCalls(context.WithValue(context.WithoutCancel(ctx), callerKey{}, ctx),
+				func() bool { return true })
+		}()
+	}
+	for _, w := range copies {
+		for evaluate(w.file, func() bool { return w.mayCommitChangesOfLocked(process) }) {
+			time.Sleep(CloseDelay)
+		}
+	}
+}
+
+// killedWriters has the killed processes with unsaved changes in a working copy. File.mu guards it.
+type killedWriters struct {
+	deadlines map[procfs.ThreadID]time.Time
+	// onlyOpen is the open of those processes if no other one used the working copy, and otherwise nil.
+	onlyOpen *Handle
+}
+
+// setDeadline limits the commits of the unsaved changes that the killed process has made.
+func (w *workingCopy) setDeadline(process procfs.ThreadID, deadline time.Time) {
+	f := w.file
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if isRunning && w.orphan == orphan {
-		w.orphan.versionID = newestID
+	if _, hasDeadline := w.killed.deadlines[process]; hasDeadline || !w.status.Dirty {
+		return
 	}
+	if w.killed.deadlines == nil {
+		w.killed.deadlines = make(map[procfs.ThreadID]time.Time)
+		opens := slices.DeleteFunc(slices.Clone(f.handles), func(h *Handle) bool { return h.copy != w || h.isReopen })
+		if len(opens) == 1 {
+			w.killed.onlyOpen = opens[0]
+		}
+	}
+	w.killed.deadlines[process] = deadline
+	w.updateCommitLimitLocked()
 }
 
-// getReplaceableID returns the newest known version that a save for call may replace, and whether the save is
-// orphaned, and so may replace no other. The caller holds call.overwriteMu.
-func (w *workingCopy) getReplaceableID(ctx context.Context, call *detachedCall) (versionID uint64, isOrphaned bool) {
-	w.file.mu.Lock()
-	defer w.file.mu.Unlock()
-	if call.isKilled || w.isSaveOrphanedLocked(ctx) {
-		return max(w.orphan.versionID, w.status.Base.ID), true
+// updateCommitLimitLocked must follow each change of w.killed.deadlines.
+func (w *workingCopy) updateCommitLimitLocked() {
+	if len(w.killed.deadlines) == 0 {
+		w.killed = killedWriters{}
+		w.commitDeadline.SetLimit(time.Time{})
+		return
 	}
-	return w.file.getNewestIDLocked(), false
+	w.commitDeadline.SetLimit(slices.MinFunc(slices.Collect(maps.Values(w.killed.deadlines)), time.Time.Compare))
 }
 
-// saveUnlessOrphaned is Writer.Save that fails with filedata.ErrConflict if the save has lost its
-// caller and would replace a version that was unknown then. The caller holds w.mu.
-func (w *workingCopy) saveUnlessOrphaned(
-	ctx context.Context, options filedata.SaveOptions,
-) (*filedata.SaveResult, error) {
-	f := w.file
-	if f.table.cache == nil || options.IsConditional || options.KnownID != nil {
-		return w.writer.Save(ctx, options)
-	}
-	call, isDetached := ctx.Value(detachedCallKey{}).(*detachedCall)
-	if !isDetached {
-		call = new(detachedCall)
-	}
-	call.overwriteMu.Lock()
-	expectedID, _ := w.getReplaceableID(ctx, call)
-	call.overwriteMu.Unlock()
-	hasMissedSave := func() bool { return expectedID > max(w.status.Base.ID, f.savedID) }
-	if w.isPartialUpdateDuringRestart(options) && evaluate(f, hasMissedSave) {
-		return nil, f.newRestartConflictError()
-	}
-	if options.KnownID = &expectedID; options.LockedRanges == nil {
-		options.ExpectedID = &expectedID
-	}
-	saved, err := w.writer.Save(context.WithValue(ctx, savedCopyKey{}, w), options)
-	if !errors.Is(err, filedata.ErrConflict) {
-		return saved, err
-	}
-	call.overwriteMu.Lock()
-	defer call.overwriteMu.Unlock()
-	if _, isOrphaned := w.getReplaceableID(ctx, call); isOrphaned {
-		return nil, err
-	}
-	if w.isPartialUpdateDuringRestart(options) {
-		return nil, f.newRestartConflictError()
-	}
-	options.ExpectedID, options.KnownID = nil, nil
-	return w.writer.Save(ctx, options)
+func (w *workingCopy) clearDeadlinesLocked() {
+	w.killed.deadlines = nil
+	w.updateCommitLimitLocked()
 }
 
-// reportDroppedSave logs that the last attempt of an orphaned save has failed with filedata.ErrConflict.
-func (f *File) reportDroppedSave() {
-	f.table.discardedSaveCount.Inc()
-	f.table.logger.Warn("the save of a killed process or of a mapping without a descriptor was not committed, "+
-		"because the file has a newer version", "inode", f.number)
+// mayCommitChangesOfLocked reports whether a shard may still accept changes of the killed process to w.
+func (w *workingCopy) mayCommitChangesOfLocked(process procfs.ThreadID) bool {
+	deadline, hasDeadline := w.killed.deadlines[process]
+	now := time.Now() // If this is past deadline, no attempt can follow that of sentDeadline.
+	// A commit from before the kill may have a later deadline.
+	sentDeadline := w.commitDeadline.GetSentDeadline().Add(filedata.DeadlineTolerance)
+	return hasDeadline && (w.status.Dirty && w.failure == nil && now.Before(deadline) ||
+		w.isCommitting && now.Before(sentDeadline))
 }

@@ -61,7 +61,7 @@ func isClosingDescriptors(closer Actor) bool {
 func (c *endingCloser) pollUntilClosed() {
 	// A peer that has not begun to exit may be stopped, or blocked on another file system.
 	isPeerRunning := func(peer procfs.ThreadID) bool {
-		return procfs.IsExiting(peer) || time.Since(c.closeTime) < pendingSaveTimeout && !procfs.HasEnded(peer)
+		return procfs.IsExiting(peer) || time.Since(c.closeTime) < killedExitTimeout && !procfs.HasEnded(peer)
 	}
 	for isClosingDescriptors(c.Actor) || slices.ContainsFunc(c.killedPeers, isPeerRunning) {
 		time.Sleep(closeNoticePollInterval)
@@ -72,14 +72,11 @@ func (c *endingCloser) pollUntilClosed() {
 func (t *Table) waitForSavesOfCloser(ctx context.Context, c *endingCloser) {
 	<-c.done
 	processes := append([]procfs.ThreadID{c.process}, c.killedPeers...)
-	saves := t.listOrphanedSaves(true, processes...)
 	// The ended address spaces have been written back by now. Other files may stay open after an execve.
-	saves.copies = t.listEditedCopies(func(w *workingCopy) bool {
+	var saves precedingSaves = t.listEditedCopies(func(w *workingCopy) bool {
 		return w.hasMappedStoresLocked() && slices.ContainsFunc(processes, w.isSavedAtExitLocked)
 	})
 	saves.finishSaves(ctx)
-	exited := slices.DeleteFunc(processes, func(process procfs.ThreadID) bool { return !procfs.HasEnded(process) })
-	t.lockHolders.registry.listSavesOfOtherMounts(mappingRecordInfix, exited...).waitForRemoval(ctx)
 }
 
 // recordEndingCloser makes the Close of h wait for closer, if that is in an exit or execve and h has a lock of its own.
@@ -102,7 +99,7 @@ func (h *Handle) recordEndingCloser(closer Actor) {
 // deferReleaseUntilExit reports whether the caller in ctx is in an exit or execve. If so, it ends the locks of held
 // after waitForSavesOfCloser.
 func (f *File) deferReleaseUntilExit(ctx context.Context, held *heldLock) bool {
-	if !f.table.isStopping.Load() && evaluate(f, func() bool { return f.role != roleNone }) {
+	if !f.table.lockHolders.Registry.IsRestarting() && evaluate(f, func() bool { return f.role != roleNone }) {
 		return false // The files of one database are on one mount.
 	}
 	closer, isExiting := ctx.Value(exitingCloserKey{}).(*endingCloser)

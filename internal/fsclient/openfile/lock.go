@@ -54,6 +54,9 @@ func (h *Handle) SetLock(ctx context.Context, request LockRequest) error {
 
 func (h *Handle) runLockCall(ctx context.Context, request LockRequest) error {
 	isFirst := !h.hasRequestedLock.Swap(true)
+	if isFirst {
+		h.file.table.lockHolders.Registry.RemoveWriter(fencedHandle{h})
+	}
 	h.recordUser(request.Thread)
 	call := h.beginLockCall(ctx, request)
 	if request.Lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK {
@@ -98,11 +101,18 @@ func (c *lockCall) acquireLock(ctx context.Context) (metaclient.Result, error) {
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
 	result, err = f.table.client.Meta.WaitLock(waitCtx, f.number, c.Lock)
-	if err == nil || fserr.Is(err, fserr.Unavailable) {
-		f.lockMu.Lock()
-		defer f.lockMu.Unlock()
-		c.recordResult(result.Session, err)
+	if err != nil && !fserr.Is(err, fserr.Unavailable) {
+		return result, err
 	}
+	f.lockMu.Lock()
+	if err == nil && c.mayBeUndone { // That unlock may have followed the grant.
+		c.mayBeUndone = false
+		f.recordLock(c.handle, c.Lock, false)
+		f.lockMu.Unlock()
+		return c.acquireLock(ctx)
+	}
+	defer f.lockMu.Unlock()
+	c.recordResult(result.Session, err)
 	return result, err
 }
 

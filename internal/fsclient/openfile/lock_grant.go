@@ -35,6 +35,8 @@ type lockCall struct {
 	// upgradedRanges had a shared lock that is now exclusive.
 	granted                     *heldLock
 	addedRanges, upgradedRanges filedata.RangeSet
+	// mayBeUndone is set if another call of the owner has undone its grant. File.lockMu guards these four fields.
+	mayBeUndone bool
 
 	// movableHandles may move with another reader of their view, which sets wasMoved. File.mu guards both.
 	movableHandles []*Handle
@@ -101,6 +103,7 @@ func (c *lockCall) takeLock(ctx context.Context) error {
 	result, err := c.acquireLock(ctx)
 	if err == nil {
 		if err = cmp.Or(c.completeGrant(ctx, result), ctx.Err()); err == nil {
+			c.keepGrant()
 			return nil
 		}
 		err = cmp.Or(c.undoGrant(context.WithoutCancel(ctx)), err)
@@ -234,6 +237,40 @@ func (h *Handle) joinProcessLock(ctx context.Context) error {
 	return h.refreshUnderProcessLock(ctx, session)
 }
 
+// listSiblingCalls returns the other running lock calls of the owner, whose threads or processes share its locks.
+func (c *lockCall) listSiblingCalls() (siblings []*lockCall) {
+	f := c.handle.file
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for call := range f.lockCalls {
+		if call != c && getOwner(call.Lock) == getOwner(c.Lock) {
+			siblings = append(siblings, call)
+		}
+	}
+	return siblings
+}
+
+// keepGrant keeps the failure of a sibling call from releasing the range of c.
+func (c *lockCall) keepGrant() {
+	siblings := c.listSiblingCalls()
+	if len(siblings) == 0 {
+		return
+	}
+	c.handle.file.lockMu.Lock()
+	defer c.handle.file.lockMu.Unlock()
+	for _, sibling := range siblings {
+		sibling.excludeFromUndo(c.Lock)
+	}
+}
+
+// excludeFromUndo makes undoGrant leave lock in force. The caller holds lockMu.
+func (c *lockCall) excludeFromUndo(lock *namespacepb.Lock) {
+	c.addedRanges.Remove(getLockRange(lock))
+	if lock.Type == namespacepb.LockType_LOCK_TYPE_EXCLUSIVE {
+		c.upgradedRanges.Remove(getLockRange(lock))
+	}
+}
+
 // undoGrant releases what the call has added to the owner's locks, unless those have ended.
 func (c *lockCall) undoGrant(ctx context.Context) (err error) {
 	f, owner := c.handle.file, getOwner(c.Lock)
@@ -241,6 +278,12 @@ func (c *lockCall) undoGrant(ctx context.Context) (err error) {
 	defer f.lockMu.Unlock()
 	if !f.isLockCurrent(owner, c.granted) {
 		return nil
+	}
+	c.granted = nil
+	for _, sibling := range c.listSiblingCalls() {
+		if sibling.mayBeUndone = true; sibling.granted != nil {
+			c.excludeFromUndo(sibling.Lock)
+		}
 	}
 	for _, upgraded := range c.upgradedRanges {
 		shared := owner.newRangeLock(namespacepb.LockType_LOCK_TYPE_SHARED, upgraded)

@@ -9,17 +9,12 @@ import (
 // mappingProcesses identifies the users of a handle's mappings for its Close, which names no process. File.mu
 // guards it.
 type mappingProcesses struct {
-	opener procfs.ExitWatch
 	// readerThread has caused the handle's last read of pages, in readerProcess. Each is 0 if it is unknown.
 	readerThread, readerProcess procfs.ThreadID
-	// announcedProcess is the process of the last record of announceMappedStores, or 0.
-	announcedProcess procfs.ThreadID
 	// hasSeveralUsers is set once a second process is known to have used the mappings.
 	hasSeveralUsers bool
 	// isUserKilled is the last result of detectKilledMapper.
 	isUserKilled bool
-	// isSaveExpired is set once lookups no longer wait for the save of the Close.
-	isSaveExpired bool
 }
 
 // trackMappingProcessesLocked returns the record of h, which it creates if necessary.
@@ -29,16 +24,9 @@ func (h *Handle) trackMappingProcessesLocked() *mappingProcesses {
 		m.processes = make(map[*Handle]*mappingProcesses)
 	}
 	if m.processes[h] == nil {
-		m.processes[h] = &mappingProcesses{opener: procfs.WatchExit(h.openerProcess)}
+		m.processes[h] = new(mappingProcesses)
 	}
 	return m.processes[h]
-}
-
-func (h *Handle) removeMappingProcessesLocked() {
-	if processes := h.view.mapping.processes[h]; processes != nil {
-		processes.opener.Close()
-		delete(h.view.mapping.processes, h)
-	}
 }
 
 // RecordPageReader must follow each ReadPages of a writable handle that thread has caused.
@@ -62,8 +50,8 @@ func (h *Handle) getMappingProcessLocked() procfs.ThreadID {
 	return h.openerProcess
 }
 
-// detectKilledMapper runs during a writeback through h, and reports whether the user of its mappings is killed.
-func (h *Handle) detectKilledMapper() bool {
+// detectKilledMapper runs during a writeback through h, and records whether the user of its mappings is killed.
+func (h *Handle) detectKilledMapper() {
 	f := h.file
 	isKilled := procfs.IsKilled(evaluate(f, h.getMappingProcessLocked))
 	// A parent that terminates its process pool still has the mapping, and will end it normally.
@@ -74,14 +62,14 @@ func (h *Handle) detectKilledMapper() bool {
 		processes.isUserKilled = isKilled
 		processes.hasSeveralUsers = processes.hasSeveralUsers || isMappedByOpener
 	}
-	return isKilled
 }
 
-// isMappingKilled reports whether a signal has ended the opener of h, or the only known user of its mappings.
+// isMappingKilled reports whether a signal has ended the opener of h, or the only known user of its mappings. It
+// misses a process that was reaped before its writeback, for whose save lookups then wait without a deadline.
 func (h *Handle) isMappingKilled() bool {
 	h.file.mu.Lock()
 	processes := h.view.mapping.processes[h]
 	isOnlyUserKilled := processes != nil && processes.isUserKilled && !processes.hasSeveralUsers
 	h.file.mu.Unlock()
-	return isOnlyUserKilled || processes != nil && processes.opener.IsKilled()
+	return isOnlyUserKilled || procfs.IsKilled(h.openerProcess)
 }

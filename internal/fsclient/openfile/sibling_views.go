@@ -40,7 +40,7 @@ func (f *File) isMappingFault(reader PageReader) bool {
 
 // isCurrentLocked reports whether w can be saved, and has missed no version.
 func (w *workingCopy) isCurrentLocked() bool {
-	return w.checkSavableLocked() == nil && (w.hasNewestBaseLocked() || w.isCommitting)
+	return w.checkSavableLocked() == nil && !w.isAbandonedLocked() && (w.hasNewestBaseLocked() || w.isCommitting)
 }
 
 // continuesLocked reports whether w is current, and derives from the version that the handles of other have seen.

@@ -12,17 +12,10 @@ import (
 // The holder of a stopping mount's lock opens further files through the successor, whose working copies this mount
 // does not know. Their saves must precede the end of the lock all the same.
 
-// MarkStopping records that paths may lead into a successor from now on.
-func (t *Table) MarkStopping() {
-	if !t.isStopping.Swap(true) {
-		t.lockHolders.registry.announceWrittenFiles()
-	}
-}
-
 // saveJournalInSuccessor is saveSQLiteJournal for a journal that the caller has opened through another mount.
 func (c *lockCall) saveJournalInSuccessor(ctx context.Context, held *heldLock) error {
 	f := c.handle.file
-	registry := f.table.lockHolders.registry
+	registry := f.table.lockHolders.Registry
 	if !c.IsMountStopping || registry == nil || held == nil || !evaluate(f, held.isSQLiteWriterLocked) {
 		return nil
 	}
@@ -31,7 +24,7 @@ func (c *lockCall) saveJournalInSuccessor(ctx context.Context, held *heldLock) e
 	if !isFound {
 		return err
 	}
-	device, err := registry.getDevice()
+	device, err := registry.GetDevice()
 	if err == nil {
 		err = procfs.SyncDescriptors(c.process, name, uint64(journal.GetInode()), device)
 	}

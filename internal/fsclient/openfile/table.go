@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,14 +27,10 @@ type Table struct {
 	discardedSaveCount prometheus.Counter
 	// isGateway is set if all handles of a file share a working copy; see gateway.go.
 	isGateway bool
-	// isStopping is set by MarkStopping.
-	isStopping atomic.Bool
 
 	// files maps an ids.Inode to its *File. openFiles maps those with handles to their directoryEntry at the
 	// first open.
 	files, openFiles sync.Map
-	// orphanedSaves is the set of each running *orphanedSave.
-	orphanedSaves    sync.Map
 	writerAncestries writerAncestries
 
 	lockHolders  lockHolders
@@ -55,7 +50,7 @@ func NewTable(client *fsclient.Client, cache PageCache, registerer prometheus.Re
 			Help: "Saves that a partial update has undone, and saves of killed processes that found a newer version.",
 		}),
 	}
-	client.Meta.SetSessionCheck(t.lockHolders.checkSession)
+	client.Meta.SetSessionCheck(t.lockHolders.CheckSession)
 	return t
 }
 

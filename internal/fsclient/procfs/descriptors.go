@@ -12,12 +12,15 @@ import (
 // descriptorScanTimeout bounds a scan that waits for the exec lock of a process.
 const descriptorScanTimeout = 5 * time.Second
 
+// AnyFlags stands for the flags of an open whose access mode is unknown.
+const AnyFlags = -1
+
 // MayHaveOpenFile reports whether a, or a possible descendant, has a descriptor or a mapping of the file with
-// device and inode.
-func (a Ancestor) MayHaveOpenFile(device, inode uint64) bool {
+// device and inode. It ignores descriptors with another access mode than that of flags.
+func (a Ancestor) MayHaveOpenFile(device, inode uint64, flags int) bool {
 	return runScan(func() bool {
-		return hasOpenFile(a.Process, device, inode) || hasProcess(func(process ThreadID) bool {
-			return hasOpenFile(process, device, inode) && a.MayHaveDescendant(process)
+		return hasOpenFile(a.Process, device, inode, flags) || hasProcess(func(process ThreadID) bool {
+			return hasOpenFile(process, device, inode, flags) && a.MayHaveDescendant(process)
 		})
 	})
 }
@@ -46,9 +49,15 @@ func hasProcess(isSelected func(ThreadID) bool) bool {
 // fileID has the st_dev and st_ino of a file.
 type fileID struct{ device, inode uint64 }
 
-func hasOpenFile(process ThreadID, device, inode uint64) bool {
+func hasOpenFile(process ThreadID, device, inode uint64, flags int) bool {
 	file := fileID{device, inode}
-	return len(listDescriptors(process)[file]) > 0 ||
+	// The permissions of a descriptor's link show its access mode.
+	permissions := map[int]os.FileMode{unix.O_RDONLY: 0o500, unix.O_WRONLY: 0o300, unix.O_RDWR: 0o700}
+	hasAccessMode := func(link string) bool {
+		info, err := os.Lstat(link)
+		return err == nil && (flags == AnyFlags || info.Mode().Perm() == permissions[flags&unix.O_ACCMODE])
+	}
+	return slices.ContainsFunc(listDescriptors(process)[file], hasAccessMode) ||
 		slices.ContainsFunc(listMappings(process, inode), func(m fileMapping) bool { return m.fileID == file })
 }
 
@@ -65,4 +74,10 @@ func listDescriptors(thread ThreadID) map[fileID][]string {
 		}
 	}
 	return links
+}
+
+// CanListDescriptors reports whether this process may follow the links of process in /proc.
+func CanListDescriptors(process ThreadID) bool {
+	_, err := os.Readlink(fmt.Sprintf("/proc/%d/root", process))
+	return err == nil
 }

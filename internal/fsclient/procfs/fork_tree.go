@@ -188,3 +188,9 @@ func (a Ancestor) excludesAdoption(child processStatus) bool {
 	}
 	return node != nil
 }
+
+// WasAdopted reports whether the recorded forks show that another process than parent created child.
+func WasAdopted(child, parent ThreadID) bool {
+	node := forks.findNode(child)
+	return node != nil && node.parent != nil && node.parent.process != parent
+}

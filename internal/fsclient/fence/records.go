@@ -1,4 +1,4 @@
-package openfile
+package fence
 
 import (
 	"crypto/sha256"
@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -19,16 +20,18 @@ import (
 // holderRecordDirectory is writable by every user and in containers, and a reboot empties it.
 const holderRecordDirectory = "/dev/shm"
 
-// holderRecord says that a process holds a lock through a mount.
+// holderRecord says that a process holds a lock, or a writable handle, through a mount.
 type holderRecord struct {
 	// mountStart identifies the mount's process, and device is the st_dev of its files.
 	mountStart procfs.Instant
 	device     uint64
 	inode      ids.Inode
 	// The shard stores the lock under owner and session.
-	owner   lockOwner
+	owner   Owner
 	session ids.SessionID
 	process procfs.Ancestor
+	// flags are those of the open. A record of release 0.5.0 has procfs.AnyFlags.
+	flags int
 }
 
 const holderRecordFormat = "%d.%d.%d.%d.%d.%d.%d.%d.%d.%d.%d."
@@ -43,10 +46,10 @@ func getHolderRecordPrefix(mountPath string) string {
 
 // createFile stores r, and returns its path.
 func (r holderRecord) createFile(prefix string) (string, error) {
-	path := prefix + fmt.Sprintf(holderRecordFormat+"%x", r.mountStart.LastID, r.mountStart.Tick, r.device, r.inode,
-		r.owner.class, r.owner.id, r.session, r.process.Process, r.process.Start.Tick, r.process.ProcessGroup,
-		r.process.CgroupsHash, rand.Uint64())
-	if err := os.MkdirAll(holderRecordDirectory, 0o755); err != nil { // A chroot may lack it.
+	path := prefix + fmt.Sprintf(holderRecordFormat+"%x_%d", r.mountStart.LastID, r.mountStart.Tick, r.device, r.inode,
+		r.owner.Class, r.owner.ID, r.session, r.process.Process, r.process.Start.Tick, r.process.ProcessGroup,
+		r.process.CgroupsHash, rand.Uint64(), r.flags)
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return "", err
 	}
 	if err := syscall.Mknod(path, syscall.S_IFREG|0o600, 0); err != nil {
@@ -60,9 +63,12 @@ func readHolderRecords(prefix string) map[string]holderRecord {
 	paths, _ := filepath.Glob(prefix + "*") // It fails only for an invalid pattern.
 	records := make(map[string]holderRecord)
 	for _, path := range paths {
-		var r holderRecord
+		r := holderRecord{flags: procfs.AnyFlags}
+		if _, flags, hasFlags := strings.Cut(path, "_"); hasFlags {
+			r.flags, _ = strconv.Atoi(flags)
+		}
 		_, err := fmt.Sscanf(strings.TrimPrefix(path, prefix), holderRecordFormat, &r.mountStart.LastID,
-			&r.mountStart.Tick, &r.device, &r.inode, &r.owner.class, &r.owner.id, &r.session, &r.process.Process,
+			&r.mountStart.Tick, &r.device, &r.inode, &r.owner.Class, &r.owner.ID, &r.session, &r.process.Process,
 			&r.process.Start.Tick, &r.process.ProcessGroup, &r.process.CgroupsHash)
 		r.process.Start.LastID = r.process.Process
 		if err == nil && isOwnFile(path) {

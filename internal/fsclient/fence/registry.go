@@ -1,9 +1,10 @@
-package openfile
+package fence
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
@@ -21,21 +23,24 @@ import (
 
 const predecessorPollInterval = time.Second
 
-// HolderRegistry stores the lock holders of a mount for its successors, and reads those of its predecessors.
-type HolderRegistry struct {
-	table      *Table
+// Registry stores the lock holders and writers of a mount for its successors, and reads those of its predecessors.
+type Registry struct {
+	meta       *metaclient.Client
+	logger     *slog.Logger
 	prefix     string
-	savePrefix string
 	mountStart procfs.Instant
-	getDevice  func() (uint64, error)
+	// GetDevice returns the st_dev of the mount.
+	GetDevice func() (uint64, error)
 	// isDisconnected is set by KeepRecords.
 	isDisconnected atomic.Bool
 	// inherited maps the path of each record of a predecessor to its *inheritedHolder.
 	inherited sync.Map
-	// writtenFiles maps an ids.Inode to the path of its record from announceWrittenFiles.
-	writtenFiles sync.Map
-	// predecessorFiles has those records of the running predecessors, by path.
-	predecessorFiles atomic.Pointer[map[string]holderRecord]
+	// writerDirectory is nil unless the mount records its writable handles. writerDirectoryMu orders its changes.
+	writerDirectory   atomic.Pointer[string]
+	writerDirectoryMu sync.Mutex
+	isStopping        bool
+	// writerRecords maps a Handle to the path of its record.
+	writerRecords sync.Map
 }
 
 type inheritedHolder struct {
@@ -44,45 +49,47 @@ type inheritedHolder struct {
 	isLost atomic.Bool
 }
 
-// RegisterHolders makes t use the registry of mountPath. Call it before the first request. getDevice returns
-// the st_dev of the mount.
-func (t *Table) RegisterHolders(mountPath string, getDevice func() (uint64, error)) *HolderRegistry {
-	r := &HolderRegistry{
-		table: t, prefix: getHolderRecordPrefix(mountPath), savePrefix: getSaveRecordPrefix(), getDevice: getDevice,
+// NewRegistry returns the registry of mountPath. getDevice returns the st_dev of the mount.
+func NewRegistry(
+	mountPath string, getDevice func() (uint64, error), meta *metaclient.Client, logger *slog.Logger,
+) *Registry {
+	r := &Registry{
+		meta: meta, logger: logger, prefix: getHolderRecordPrefix(mountPath), GetDevice: getDevice,
 		mountStart: procfs.ReadStart(procfs.ThreadID(os.Getpid())),
 	}
 	r.readPredecessors()
-	r.removeAbandonedSaveRecords()
-	t.lockHolders.registry = r
+	r.joinWriterDirectory()
 	return r
 }
 
 // WatchPredecessors follows the records of earlier mounts until ctx ends.
-func (r *HolderRegistry) WatchPredecessors(ctx context.Context) {
+func (r *Registry) WatchPredecessors(ctx context.Context) {
 	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, predecessorPollInterval) {
 		r.readPredecessors()
+		r.leaveUnusedWriterDirectory()
 	}
 }
 
 // KeepRecords must precede the release of handles that their processes may still have open.
-func (r *HolderRegistry) KeepRecords() { r.isDisconnected.Store(true) }
+func (r *Registry) KeepRecords() { r.isDisconnected.Store(true) }
 
-// addRecord stores that process holds a lock of owner on inode, and returns the argument for removeRecords.
-func (r *HolderRegistry) addRecord(
-	inode ids.Inode, owner lockOwner, session ids.SessionID, process procfs.Ancestor,
+// addRecord stores that process holds a lock of owner through h, and returns the argument for removeRecords.
+func (r *Registry) addRecord(
+	h Handle, owner Owner, session ids.SessionID, process procfs.Ancestor,
 ) (path string, _ error) {
-	device, err := r.getDevice()
+	device, err := r.GetDevice()
 	if err == nil {
-		path, err = holderRecord{r.mountStart, device, inode, owner, session, process}.createFile(r.prefix)
+		record := holderRecord{r.mountStart, device, h.GetInode(), owner, session, process, h.GetFlags()}
+		path, err = record.createFile(r.prefix)
 	}
 	if err != nil {
-		r.table.logger.Error("refused a lock whose holder cannot be recorded", "inode", inode, "error", err)
+		r.logger.Error("refused a lock whose holder cannot be recorded", "inode", h.GetInode(), "error", err)
 		return "", syscall.ENOLCK
 	}
 	return path, nil
 }
 
-func (r *HolderRegistry) removeRecords(paths ...string) {
+func (r *Registry) removeRecords(paths ...string) {
 	for _, path := range paths {
 		if !r.isDisconnected.Load() {
 			_ = os.Remove(path) // A successor removes what remains.
@@ -91,8 +98,7 @@ func (r *HolderRegistry) removeRecords(paths ...string) {
 }
 
 // readPredecessors updates r.inherited, and removes the records of exited mounts whose holders have closed the file.
-func (r *HolderRegistry) readPredecessors() {
-	r.readPredecessorFiles()
+func (r *Registry) readPredecessors() {
 	records := readHolderRecords(r.prefix)
 	for path, record := range records {
 		switch {
@@ -111,23 +117,25 @@ func (r *HolderRegistry) readPredecessors() {
 	}
 }
 
-func (r holderRecord) isFileOpen() bool { return r.process.MayHaveOpenFile(r.device, uint64(r.inode)) }
+func (r holderRecord) isFileOpen() bool {
+	return r.process.MayHaveOpenFile(r.device, uint64(r.inode), r.flags)
+}
 
 // checkCaller fails if a thread of ctx may descend from the holder of a predecessor's lost lock. With asksShard
 // it also detects the loss by a predecessor that still runs. r may be nil.
-func (r *HolderRegistry) checkCaller(ctx context.Context, asksShard bool) error {
+func (r *Registry) checkCaller(ctx context.Context, asksShard bool) error {
 	if r == nil {
 		return nil
 	}
 	for path, value := range r.inherited.Range {
 		holder := value.(*inheritedHolder)
-		if !slices.ContainsFunc(getThreads(ctx), holder.process.MayHaveDescendant) {
+		if !slices.ContainsFunc(procfs.GetThreads(ctx), holder.process.MayHaveDescendant) {
 			continue
 		}
 		isLost := holder.isLost.Load() || !procfs.IsRunning(holder.mountStart)
 		if !isLost && asksShard {
-			isHeld, err := r.table.client.Meta.HasLock(
-				ctx, holder.inode, holder.owner.class, holder.session, holder.owner.id)
+			isHeld, err := r.meta.HasLock(
+				ctx, holder.inode, holder.owner.Class, holder.session, holder.owner.ID)
 			if err != nil && !errors.Is(err, syscall.ESTALE) {
 				return err
 			}
@@ -140,7 +148,7 @@ func (r *HolderRegistry) checkCaller(ctx context.Context, asksShard bool) error 
 		}
 		if isLost && isOwnFile(path.(string)) && holder.isFileOpen() {
 			return fmt.Errorf("process %d lost its lock on inode %d with an earlier mount; it and its possible "+
-				"descendants are refused until that file is closed: %w",
+				"descendants are refused until they close that file in the earlier mount: %w",
 				holder.process.Process, holder.inode, syscall.EIO)
 		}
 	}
