@@ -109,7 +109,7 @@ func (t *Table) saveDatabaseInPredecessor(
 	if err == nil {
 		err = procfs.SyncDescriptors(process, databaseName, uint64(f.number), device)
 	}
-	if errors.Is(err, fs.ErrPermission) || !procfs.CanListDescriptors(process) {
+	if errors.Is(err, fs.ErrPermission) {
 		return fmt.Errorf("database %q: %w", databaseName, errUnreachableDatabase)
 	}
 	return err

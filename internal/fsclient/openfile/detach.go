@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -33,7 +34,7 @@ func (f *File) runDetached(ctx context.Context, copies []*workingCopy, work func
 		return err
 	case <-ctx.Done():
 	}
-	if threads := procfs.GetThreads(ctx); len(threads) > 0 {
+	if threads := procfs.GetThreads(ctx); len(threads) > 0 && errors.Is(ctx.Err(), context.Canceled) {
 		f.table.waitForChangesOfKilledThread(ctx, threads[0], copies)
 	}
 	return ctx.Err()

@@ -75,9 +75,3 @@ func listDescriptors(thread ThreadID) map[fileID][]string {
 	}
 	return links
 }
-
-// CanListDescriptors reports whether this process may follow the links of process in /proc.
-func CanListDescriptors(process ThreadID) bool {
-	_, err := os.Readlink(fmt.Sprintf("/proc/%d/root", process))
-	return err == nil
-}

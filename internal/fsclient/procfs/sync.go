@@ -2,6 +2,9 @@ package procfs
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -11,8 +14,11 @@ import (
 )
 
 // SyncDescriptors calls fsync on each descriptor that process has of a file with this name and inode number, except
-// on excludedDevice. It takes the exec lock.
+// on excludedDevice. It fails if it may not trace process. It takes the exec lock.
 func SyncDescriptors(process ThreadID, name string, inode, excludedDevice uint64) (err error) {
+	if _, err := os.Readlink(fmt.Sprintf("/proc/%d/root", process)); errors.Is(err, fs.ErrPermission) {
+		return err // The links of the descriptors need the same permission.
+	}
 	for file, links := range listDescriptors(process) {
 		if file.inode != inode || file.device == excludedDevice {
 			continue
