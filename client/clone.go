@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -68,6 +69,8 @@ type treeCopy struct {
 	destinationRoot                      atomic.Uint64
 	fileCount, directoryCount, byteCount atomic.Int64
 	created                              creationSet
+	// expiredDirectories is the set of ids.Inode whose permissions at the restored instant are unknown.
+	expiredDirectories sync.Map
 }
 
 func (c *Client) newTreeCopy() *treeCopy {
@@ -232,6 +235,9 @@ func (t *treeCopy) copyContents(ctx context.Context, source *File, size int64, d
 func (t *treeCopy) copyAttributes(ctx context.Context, source treeNode, destination metaclient.State) error {
 	if err := t.copyXattrs(ctx, source.state, destination.GetInode()); err != nil {
 		return err
+	}
+	if _, isExpired := t.expiredDirectories.Load(source.state.GetInode()); isExpired {
+		source.withheldMode |= syscall.S_IRWXG | syscall.S_IRWXO
 	}
 	changes := t.client.describeCopyPermissions(source, destination)
 	changes.AtimeNs, changes.MtimeNs = &source.state.Attributes.AtimeNs, &source.state.Attributes.MtimeNs

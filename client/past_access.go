@@ -283,7 +283,7 @@ func (p *pastAccessChecker) checkNameOutsideTree(ctx context.Context, entry past
 		return err
 	}
 	inodes, err := p.listReachableInodes()
-	if _, isReachable := inodes[entry.getInode()]; isReachable || err == nil || errors.Is(err, errSearchLimit) {
+	if _, isReachable := inodes[entry.getInode()]; isReachable || err == nil {
 		return denyUnless(isReachable)
 	}
 	return err

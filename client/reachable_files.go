@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"sync"
 	"syscall"
 
@@ -13,7 +15,9 @@ import (
 // maxSearchedEntries bounds the time and the memory of listReachableInodes.
 var maxSearchedEntries = 100_000
 
-var errSearchLimit = errors.New("the search has reached maxSearchedEntries")
+// errSearchLimit does not match EACCES, which would only end the search of one directory.
+var errSearchLimit = fmt.Errorf("%w: the file belongs to another user, and none of its present names is near this "+
+	"tree; link it again from such a name, or ask its owner or root to restore it", fs.ErrPermission)
 
 // listReachableInodes returns the inodes that the user can reach now, those nearest to the directory start
 // first, because a file does not record its names. With errSearchLimit, the result is partial.

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func TestRestoreRefusesHardLinkBeyondSearchLimit(t *testing.T) {
@@ -32,14 +30,13 @@ func TestRestoreRefusesHardLinkBeyondSearchLimit(t *testing.T) {
 
 	_, err = user.Restore(ctx, root+"/run", RestoreOptions{})
 	require.ErrorIs(t, err, fs.ErrPermission)
+	require.Regexp(t, "/run/moved: .*none of its present names.*ask its owner or root", err.Error())
 	_, err = user.Stat(ctx, root+"/run/own")
 	require.NoError(t, err)
 	_, err = user.Stat(ctx, root+"/run/private")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 	_, err = user.Stat(ctx, root+"/run/public")
 	require.NoError(t, err)
-	if _, err = user.Stat(ctx, root+"/run/moved"); err != nil {
-		require.ErrorIs(t, err, fs.ErrNotExist)
-	}
-	knownbug.ExpectFailure(t, "files-11", err != nil, "restore refuses a hard link to a public file that has moved")
+	_, err = user.Stat(ctx, root+"/run/moved")
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }

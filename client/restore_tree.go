@@ -206,6 +206,7 @@ func (t *treeRestore) restoreChildren(
 	}
 	if err := history.checkComplete(t.instant); err != nil {
 		t.addFailure(source.path.String(), err)
+		t.expiredDirectories.Store(source.state.GetInode(), nil)
 	}
 	return t.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		for _, span := range t.rejectOldJournals(ctx, history.listSpansAt(t.instant), source, destination) {

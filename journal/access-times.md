@@ -28,3 +28,9 @@ restores that very value. Comparing the read with the ctime loses the read of a 
 
 The first plan let leases show an old atime until they expire. But a busy client extends its leases indefinitely, so the machine that runs the purge could
 keep a month-old atime. The leader now puts the new time into the holder's queue of recalls. The holder updates its copy and keeps the lease, and nothing waits.
+
+## Cost
+
+`bench wave --jobs 200` ran alternately on two default and two `noatime` mounts of one cluster, on three cores of a machine with a load of about 50.
+The defaults reached 78, 105, 64 and 84 thousand jobs per hour, and `noatime` 86, 78, 80 and 82 thousand. The means differ by 1%, but that noise could
+hide 10%. Both kinds queue their reads, so this compares only the reports.

@@ -97,3 +97,15 @@ rewrote 16 MiB every 0.6 s within its quota got `ENOSPC` while history held over
 | History counts as sufficient until the first cycle of a shortage | 0, 0, 0. The slowest rewrite took 3.3 s |
 
 The cost is a later `ENOSPC` when the trims free too little. Under the fault `full-cluster`, one save took 17 s.
+
+## Copies of killed commands
+
+`put`, `clone` and `restore` build under a temporary name, which a kill left for ever, counted against the quota.
+
+| Option | Result |
+| --- | --- |
+| The next command in that directory removes it | Not built: there may be none, and each command would have to list the directory |
+| Remove names above some age | Not built: a large copy can run for any time |
+| The shard records the session of each such name, and the control leader removes those of ended sessions | Chosen. It costs one key per name, and one call per shard every 10 s |
+
+The cleanup first renames the tree. A paused command that continues in a new session then fails at its final rename, and cannot publish half a tree.

@@ -62,3 +62,10 @@ only 0.33 ms of that; most is wake-ups, about 0.25 ms per hop between processes.
 
 Not staged: directory renames, which need a walk of the ancestors after their intent, and mkdir and link, which hold
 no lock per mount. Unlink and rmdir were staged later ([metadata-cpu.md](metadata-cpu.md)).
+
+## Times after an abort
+
+Up to format 4, an abort restored only the mtimes of the decider's directories, because clients ordered states by ctime. Since format 3 they compare
+the change count first, so from format 5 every intent records the times that it changed, and its abort restores both. That abort recalls the leases on
+those inodes. A `stat` of a rename's source directory does not wait for the decision, because a directory that many jobs publish from always has
+intents. So it can show the later times until the abort reaches its shard.

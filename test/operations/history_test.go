@@ -14,7 +14,6 @@ import (
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -110,7 +109,7 @@ func TestPartlyExpiredRestoreGivesNoLaterPermissions(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrHistoryIncomplete)
 	info, err = files.Stat(ctx, "/copy/private")
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "restore-expired-permissions", info.Mode().Perm() == 0o755, "the copy has the later mode")
+	require.EqualValues(t, 0o700, info.Mode().Perm())
 }
 
 func TestHistorySurvivesBackupAndRestore(t *testing.T) {

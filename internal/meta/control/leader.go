@@ -42,7 +42,7 @@ type leader struct {
 	nodes      *nodeTracker
 	clocks     clockTracker
 	inodeCount atomic.Int64
-	// projects is nil until all shards have reported their usage.
+	// projects is nil until a shard has reported its usage.
 	projects atomic.Pointer[map[uint64]projectUsage]
 	// storageFaults is replaced at each tick.
 	storageFaults watch.Value[faultRecords]

@@ -15,9 +15,11 @@ const quotaCleanupInterval = 10 * time.Second
 // runQuotaCleanup lifts the limits of removed directories. They have no path
 // by which to remove them, and would still bind files that have other hard links.
 // A limit stays on record, for a restore, until its directory is reclaimed.
+// It also frees the quota that the incomplete copies of killed commands occupy.
 func (l *leader) runQuotaCleanup() {
 	for ctxtime.Sleep(l.ctx, quotaCleanupInterval) {
 		l.logFailure("delete the quotas of removed directories", l.deleteOrphanedQuotas())
+		l.logFailure("remove the incomplete copies of killed commands", l.cleanUpCopies())
 	}
 }
 

@@ -54,7 +54,9 @@ func estimateTotals(answers []*namespacepb.GetUsageResponse) map[uint64]*namespa
 					Bytes:  max(known.GetBytes(), quota.GetChargedBytes()+quota.RemoteUsage.GetBytes()),
 					Inodes: max(known.GetInodes(), quota.LocalUsage.GetInodes()+quota.RemoteUsage.GetInodes()),
 				}
-				totals[quota.Project] = &namespacepb.Quota{Project: quota.Project, Limit: quota.Limit, LocalUsage: total}
+				totals[quota.Project] = &namespacepb.Quota{
+					Project: quota.Project, Limit: quota.Limit, LocalUsage: total,
+				}
 			}
 		}
 	}

@@ -24,8 +24,14 @@ func (l *Leader) listChangedKeys(command *shardpb.Command) (keys []leasepb.Key) 
 			keys = append(keys, listStepKeys(step)...)
 		}
 	case *shardpb.Command_Decide:
-		for _, directory := range l.options.Machine.ListRestoredDirectories(action.Decide) {
-			keys = append(keys, leasepb.MakeStateKey(directory))
+		if action.Decide.Prepared.GetIndex() == 0 {
+			keys = l.listAbortKeys(action.Decide.Transaction)
+		}
+	case *shardpb.Command_Resolve:
+		for _, decision := range action.Resolve.Decisions {
+			if len(decision.Committed) == 0 {
+				keys = append(keys, l.listAbortKeys(decision.Transaction)...)
+			}
 		}
 	case *shardpb.Command_RepairStructure:
 		for _, edit := range action.RepairStructure.Edits {
@@ -40,6 +46,13 @@ func (l *Leader) listChangedKeys(command *shardpb.Command) (keys []leasepb.Key) 
 		}
 	}
 	return slices.DeleteFunc(keys, func(key leasepb.Key) bool { return !reader.IsLocal(key.Inode) })
+}
+
+func (l *Leader) listAbortKeys(transaction *shardpb.Transaction) (keys []leasepb.Key) {
+	for _, inode := range l.options.Machine.ListRestoredInodes(transaction) {
+		keys = append(keys, leasepb.MakeStateKey(inode))
+	}
+	return keys
 }
 
 func listInodeKeys(inode ids.Inode) []leasepb.Key {

@@ -13,7 +13,7 @@
 //     acknowledged the recall, has suspended the key for this mutation, or has expired.
 //   - A key is granted only if no revocation of it overlapped the read of its value, and no
 //     intent can change that value. The resolution of an intent therefore recalls nothing,
-//     except that the abort of a staged mutation recalls the directories whose mtimes it restores.
+//     except that an abort recalls the inodes whose times it restores.
 //   - A new leader changes no key for one duration, and then knows every short lease.
 //   - A long lease covers only an inode whose ctime is at most the logged stable ctime, or a key
 //     whose hash is logged as popular. A new leader waits the long duration for those only.

@@ -52,6 +52,8 @@ type execution struct {
 	dirtySlots  []ids.Slot
 	retired     [queueCount][]*shardpb.RetiredItem
 
+	placedIntent            *shardpb.IntentRecord
+	timeChanges             []*shardpb.TimeChange
 	hasAdvancedHistoryClock bool
 
 	result Result
@@ -159,7 +161,7 @@ func (e *execution) flush() error {
 			return err
 		}
 	}
-	return errors.Join(e.flushHistoryClock(), e.flushRetirements())
+	return errors.Join(e.flushPlacedIntent(), e.flushHistoryClock(), e.flushRetirements())
 }
 
 func (e *execution) initialize(initialize *shardpb.Initialize) error {

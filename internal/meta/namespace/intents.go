@@ -75,7 +75,7 @@ func (e *execution) checkSteps(steps []*shardpb.Step) (*shardpb.PrepareResponse,
 }
 
 func (e *execution) placeIntents(intent *shardpb.IntentRecord) error {
-	intent.TimeNs = e.getHistoryTime()
+	e.placedIntent, intent.TimeNs = intent, e.getHistoryTime()
 	for _, prepared := range intent.Steps {
 		if prepared.Failure != nil {
 			continue
@@ -100,7 +100,7 @@ func (e *execution) placeIntents(intent *shardpb.IntentRecord) error {
 	slices.SortFunc(intents, func(a, b *shardpb.IntentRecord) int { return int(a.Round) - int(b.Round) })
 	e.machine.mu.intents[id] = intents
 	e.machine.mu.Unlock()
-	return writeRecord(e.batch, e.makeIntentKey(intent), intent)
+	return nil
 }
 
 func (e *execution) makeIntentKey(intent *shardpb.IntentRecord) key {
@@ -121,6 +121,13 @@ func (e *execution) resolve(decision *shardpb.Decision) error {
 	id := decision.Transaction.GetID()
 	e.decisionNs = decision.TimeNs
 	e.advanceHistoryClock(decision.TimeNs)
+	if len(decision.Committed) == 0 {
+		for _, intent := range e.machine.mu.intents[id] {
+			if err := e.restoreTimes(intent); err != nil {
+				return err
+			}
+		}
+	}
 	for _, intent := range e.machine.mu.intents[id] {
 		isCommitted := slices.ContainsFunc(decision.Committed, func(committed *shardpb.IntentID) bool {
 			return ids.GroupID(committed.Group) == e.machine.group && committed.Index == intent.Index

@@ -17,6 +17,7 @@ type table byte
 const (
 	tablePastAttributes  table = 'A' // inode, end time, log index
 	tableHistoryBatch    table = 'B' // project, log index
+	tableTemporaryName   table = 'C' // directory, name
 	tableProjectHistory  table = 'H' // project
 	tablePartitionLayout table = 'P' // directory
 	tableHistoryClock    table = 'T'

@@ -8,8 +8,8 @@ import (
 
 // The decider of a staged mutation advances the mtimes of its directories before the participants have
 // verified the prediction. The call may then fail, and must not make a directory look modified or
-// replace an mtime that a program has set. So an abort restores the mtimes. It cannot restore a ctime,
-// by which clients order the states of an inode.
+// replace an mtime that a program has set. So an abort restores the mtimes. From Format5 on,
+// time_changes.go does that for all times, and this file only makes readers wait for the decision.
 
 // addMtimeChange records the mtime of the directory that step is about to change, if intent needs it.
 // It returns nil otherwise.
@@ -24,6 +24,10 @@ func (e *execution) addMtimeChange(intent *shardpb.IntentRecord, step *shardpb.S
 	directory, err := e.getInode(step.GetInode())
 	if err != nil {
 		return nil, err
+	}
+	if e.isAtLeast(version.Format5) {
+		directory.MtimeIntents = append(directory.MtimeIntents, intent.Transaction)
+		return nil, nil
 	}
 	change := &shardpb.MtimeChange{Directory: replace.Directory, OldMtimeNs: directory.Attributes.MtimeNs}
 	intent.MtimeChanges = append(intent.MtimeChanges, change)
@@ -76,19 +80,4 @@ func (e *execution) rebaseNextMtimeChange(aborted *shardpb.MtimeChange) error {
 		}
 	}
 	return nil
-}
-
-// ListRestoredDirectories returns the directories whose mtimes decide may restore.
-func (m *Machine) ListRestoredDirectories(decide *shardpb.Decide) (directories []ids.Inode) {
-	if decide.Prepared.GetIndex() != 0 {
-		return nil
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, intent := range m.mu.intents[decide.Transaction.GetID()] {
-		for _, change := range intent.MtimeChanges {
-			directories = append(directories, ids.Inode(change.Directory))
-		}
-	}
-	return directories
 }

@@ -26,17 +26,17 @@ type sessionEnd struct {
 	keepsLocks bool
 }
 
-func (e *execution) checkSessionIsLive() error {
+func (r Reader) checkSessionIsLive(session ids.SessionID) error {
 	// Format 1 stored one row per ended session.
-	_, hasEnded, err := readValue(e.database, e.makeSessionKey(e.session).addBytes(sessionRowEnded))
+	_, hasEnded, err := readValue(r.database, r.makeSessionKey(session).addBytes(sessionRowEnded))
 	if err == nil && !hasEnded {
-		err = e.scanEndedRanges(uint64(e.session), uint64(e.session), func(key, uint64, uint64) error {
+		err = r.scanEndedRanges(uint64(session), uint64(session), func(key, uint64, uint64) error {
 			hasEnded = true
 			return nil
 		})
 	}
-	if hasEnded || uint64(e.session) < e.shard.EndedBelow {
-		return fserr.New(fserr.SessionExpired, "session %d has ended", e.session)
+	if hasEnded || uint64(session) < r.shard.EndedBelow {
+		return fserr.New(fserr.SessionExpired, "session %d has ended", session)
 	}
 	return err
 }

@@ -150,6 +150,9 @@ func (e *execution) beginReplaceEntry(
 	if replace.OldEntry == nil {
 		e.machine.names.add(entryKey, directory.EntryCount == 0)
 		directory.EntryCount++
+		if err := e.recordTemporaryName(directory, replace); err != nil {
+			return err
+		}
 	}
 	if intent != nil {
 		if err := e.rewriteOldEntry(entryKey, replace, intent); err != nil {
@@ -174,6 +177,11 @@ func (e *execution) finishReplaceEntry(
 		entry = replace.OldEntry
 	} else if err := e.retireEntry(directory, replace); err != nil {
 		return err
+	}
+	if entry == nil || isCommitted && replace.OldEntry != nil {
+		if err := e.forgetTemporaryName(replace); err != nil {
+			return err
+		}
 	}
 	if entry == nil {
 		directory.EntryCount--

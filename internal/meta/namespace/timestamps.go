@@ -22,6 +22,9 @@ func hasFutureChangeTime(attributes *namespacepb.Attributes, now int64) bool {
 // advanceChangeTime advances the inode's ctime, also if proposers' commands were reordered.
 func (e *execution) advanceChangeTime(inode *shardpb.InodeRecord) {
 	if !e.keepsTimestamps {
+		if e.isAtLeast(version.Format5) {
+			e.recordTimeChange(inode)
+		}
 		if e.isAtLeast(version.Format2) && hasFutureChangeTime(inode.Attributes, e.now) {
 			lowerTimes(inode.Attributes, e.now)
 		}

@@ -165,6 +165,8 @@ func (s *Service) registerAdminMethods() {
 		serveRead(namespace.Reader.ListProjectHistories))
 	registerHandler(s, "check_history", namespacepb.CheckHistory,
 		routeByGroup((*namespacepb.CheckHistoryRequest).GetGroup), serveRead(namespace.Reader.CheckHistory))
+	registerHandler(s, "list_abandoned_names", shardpb.ListAbandonedNames,
+		routeByGroup((*shardpb.ListAbandonedNamesRequest).GetGroup), serveRead(namespace.Reader.ListAbandonedNames))
 	registerHandler(s, "scan_inodes", namespacepb.ScanInodes,
 		routeByGroup((*namespacepb.ScanInodesRequest).GetGroup), serveRead(namespace.Reader.ScanInodes))
 	registerHandler(s, "scan_entries", namespacepb.ScanEntries,

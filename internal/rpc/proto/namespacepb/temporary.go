@@ -1,6 +1,7 @@
 package namespacepb
 
 import (
+	"bytes"
 	"crypto/rand"
 	"math"
 	"regexp"
@@ -21,5 +22,5 @@ func NewTemporaryName() string {
 
 // IsTemporaryName reports whether name is a result of NewTemporaryName.
 func IsTemporaryName(name []byte) bool {
-	return temporaryNamePattern.Match(name)
+	return bytes.HasPrefix(name, []byte(temporaryPrefix)) && temporaryNamePattern.Match(name)
 }

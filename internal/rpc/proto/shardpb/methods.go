@@ -21,3 +21,7 @@ var (
 	ScanNameSpans = rpc.NewMethod[ScanNameSpansRequest, ScanNameSpansResponse](
 		265, "shard.ScanNameSpans", pki.RoleMeta)
 )
+
+// ListAbandonedNames is a call of the control leader.
+var ListAbandonedNames = rpc.NewMethod[ListAbandonedNamesRequest, ListAbandonedNamesResponse](
+	269, "shard.ListAbandonedNames", pki.RoleMeta)

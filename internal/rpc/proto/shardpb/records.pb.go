@@ -2513,7 +2513,9 @@ type IntentRecord struct {
 	// Format 2: when the intents were placed.
 	TimeNs int64 `protobuf:"fixed64,15,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// With Staging.restores_mtimes: one element for each directory of the steps.
-	MtimeChanges  []*MtimeChange `protobuf:"bytes,16,rep,name=mtime_changes,json=mtimeChanges,proto3" json:"mtime_changes,omitempty"`
+	MtimeChanges []*MtimeChange `protobuf:"bytes,16,rep,name=mtime_changes,json=mtimeChanges,proto3" json:"mtime_changes,omitempty"`
+	// Format 5: replaces mtime_changes, in all intents.
+	TimeChanges   []*TimeChange `protobuf:"bytes,17,rep,name=time_changes,json=timeChanges,proto3" json:"time_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2604,6 +2606,90 @@ func (x *IntentRecord) GetMtimeChanges() []*MtimeChange {
 	return nil
 }
 
+func (x *IntentRecord) GetTimeChanges() []*TimeChange {
+	if x != nil {
+		return x.TimeChanges
+	}
+	return nil
+}
+
+// TimeChange records how the placement of intents changed the times of an inode.
+type TimeChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	OldMtimeNs    int64                  `protobuf:"fixed64,2,opt,name=old_mtime_ns,json=oldMtimeNs,proto3" json:"old_mtime_ns,omitempty"`
+	NewMtimeNs    int64                  `protobuf:"fixed64,3,opt,name=new_mtime_ns,json=newMtimeNs,proto3" json:"new_mtime_ns,omitempty"`
+	OldCtimeNs    int64                  `protobuf:"fixed64,4,opt,name=old_ctime_ns,json=oldCtimeNs,proto3" json:"old_ctime_ns,omitempty"`
+	NewCtimeNs    int64                  `protobuf:"fixed64,5,opt,name=new_ctime_ns,json=newCtimeNs,proto3" json:"new_ctime_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeChange) Reset() {
+	*x = TimeChange{}
+	mi := &file_shardpb_records_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeChange) ProtoMessage() {}
+
+func (x *TimeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_records_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeChange.ProtoReflect.Descriptor instead.
+func (*TimeChange) Descriptor() ([]byte, []int) {
+	return file_shardpb_records_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *TimeChange) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *TimeChange) GetOldMtimeNs() int64 {
+	if x != nil {
+		return x.OldMtimeNs
+	}
+	return 0
+}
+
+func (x *TimeChange) GetNewMtimeNs() int64 {
+	if x != nil {
+		return x.NewMtimeNs
+	}
+	return 0
+}
+
+func (x *TimeChange) GetOldCtimeNs() int64 {
+	if x != nil {
+		return x.OldCtimeNs
+	}
+	return 0
+}
+
+func (x *TimeChange) GetNewCtimeNs() int64 {
+	if x != nil {
+		return x.NewCtimeNs
+	}
+	return 0
+}
+
 // MtimeChange records how the placement of intents changed the mtime of a directory.
 type MtimeChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2616,7 +2702,7 @@ type MtimeChange struct {
 
 func (x *MtimeChange) Reset() {
 	*x = MtimeChange{}
-	mi := &file_shardpb_records_proto_msgTypes[27]
+	mi := &file_shardpb_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2714,7 @@ func (x *MtimeChange) String() string {
 func (*MtimeChange) ProtoMessage() {}
 
 func (x *MtimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[27]
+	mi := &file_shardpb_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2727,7 @@ func (x *MtimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MtimeChange.ProtoReflect.Descriptor instead.
 func (*MtimeChange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{27}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MtimeChange) GetDirectory() uint64 {
@@ -2681,7 +2767,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_shardpb_records_proto_msgTypes[28]
+	mi := &file_shardpb_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2779,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[28]
+	mi := &file_shardpb_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2792,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{28}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Staging) GetParticipant() uint32 {
@@ -2749,7 +2835,7 @@ type IntentID struct {
 
 func (x *IntentID) Reset() {
 	*x = IntentID{}
-	mi := &file_shardpb_records_proto_msgTypes[29]
+	mi := &file_shardpb_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2847,7 @@ func (x *IntentID) String() string {
 func (*IntentID) ProtoMessage() {}
 
 func (x *IntentID) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[29]
+	mi := &file_shardpb_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2860,7 @@ func (x *IntentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentID.ProtoReflect.Descriptor instead.
 func (*IntentID) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{29}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IntentID) GetGroup() uint32 {
@@ -2805,7 +2891,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_shardpb_records_proto_msgTypes[30]
+	mi := &file_shardpb_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2903,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[30]
+	mi := &file_shardpb_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2916,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{30}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Decision) GetTransaction() *Transaction {
@@ -3099,7 +3185,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x15new_parent_move_count\x18\x05 \x01(\x04H\x00R\x12newParentMoveCount\x88\x01\x01\x12\x1f\n" +
 	"\vis_reserved\x18\x06 \x01(\bR\n" +
 	"isReservedB\x18\n" +
-	"\x16_new_parent_move_count\"\xed\x02\n" +
+	"\x16_new_parent_move_count\"\xaa\x03\n" +
 	"\fIntentRecord\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x14\n" +
@@ -3108,7 +3194,19 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\astaging\x18\x05 \x01(\v2\x15.vulcan.shard.StagingR\astaging\x128\n" +
 	"\bmutation\x18\x06 \x01(\v2\x1c.vulcan.namespace.MutationIDR\bmutation\x12\x17\n" +
 	"\atime_ns\x18\x0f \x01(\x10R\x06timeNs\x12>\n" +
-	"\rmtime_changes\x18\x10 \x03(\v2\x19.vulcan.shard.MtimeChangeR\fmtimeChanges\"o\n" +
+	"\rmtime_changes\x18\x10 \x03(\v2\x19.vulcan.shard.MtimeChangeR\fmtimeChanges\x12;\n" +
+	"\ftime_changes\x18\x11 \x03(\v2\x18.vulcan.shard.TimeChangeR\vtimeChanges\"\xaa\x01\n" +
+	"\n" +
+	"TimeChange\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12 \n" +
+	"\fold_mtime_ns\x18\x02 \x01(\x10R\n" +
+	"oldMtimeNs\x12 \n" +
+	"\fnew_mtime_ns\x18\x03 \x01(\x10R\n" +
+	"newMtimeNs\x12 \n" +
+	"\fold_ctime_ns\x18\x04 \x01(\x10R\n" +
+	"oldCtimeNs\x12 \n" +
+	"\fnew_ctime_ns\x18\x05 \x01(\x10R\n" +
+	"newCtimeNs\"o\n" +
 	"\vMtimeChange\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12 \n" +
 	"\fold_mtime_ns\x18\x02 \x01(\x10R\n" +
@@ -3142,7 +3240,7 @@ func file_shardpb_records_proto_rawDescGZIP() []byte {
 	return file_shardpb_records_proto_rawDescData
 }
 
-var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_shardpb_records_proto_goTypes = []any{
 	(*ShardRecord)(nil),                // 0: vulcan.shard.ShardRecord
 	(*LongLeases)(nil),                 // 1: vulcan.shard.LongLeases
@@ -3171,26 +3269,27 @@ var file_shardpb_records_proto_goTypes = []any{
 	(*MoveDirectory)(nil),              // 24: vulcan.shard.MoveDirectory
 	(*PreparedStep)(nil),               // 25: vulcan.shard.PreparedStep
 	(*IntentRecord)(nil),               // 26: vulcan.shard.IntentRecord
-	(*MtimeChange)(nil),                // 27: vulcan.shard.MtimeChange
-	(*Staging)(nil),                    // 28: vulcan.shard.Staging
-	(*IntentID)(nil),                   // 29: vulcan.shard.IntentID
-	(*Decision)(nil),                   // 30: vulcan.shard.Decision
-	(*namespacepb.ProjectChange)(nil),  // 31: vulcan.namespace.ProjectChange
-	(*namespacepb.LeaderUptime)(nil),   // 32: vulcan.namespace.LeaderUptime
-	(*namespacepb.Attributes)(nil),     // 33: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 34: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 35: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 36: vulcan.namespace.MutateResponse
-	(*namespacepb.Remover)(nil),        // 37: vulcan.namespace.Remover
-	(*namespacepb.InodeState)(nil),     // 38: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 39: vulcan.namespace.MutationID
+	(*TimeChange)(nil),                 // 27: vulcan.shard.TimeChange
+	(*MtimeChange)(nil),                // 28: vulcan.shard.MtimeChange
+	(*Staging)(nil),                    // 29: vulcan.shard.Staging
+	(*IntentID)(nil),                   // 30: vulcan.shard.IntentID
+	(*Decision)(nil),                   // 31: vulcan.shard.Decision
+	(*namespacepb.ProjectChange)(nil),  // 32: vulcan.namespace.ProjectChange
+	(*namespacepb.LeaderUptime)(nil),   // 33: vulcan.namespace.LeaderUptime
+	(*namespacepb.Attributes)(nil),     // 34: vulcan.namespace.Attributes
+	(*namespacepb.Extent)(nil),         // 35: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 36: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 37: vulcan.namespace.MutateResponse
+	(*namespacepb.Remover)(nil),        // 38: vulcan.namespace.Remover
+	(*namespacepb.InodeState)(nil),     // 39: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 40: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	31, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
-	32, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
+	32, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
+	33, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
 	1,  // 2: vulcan.shard.ShardRecord.long_leases:type_name -> vulcan.shard.LongLeases
 	3,  // 3: vulcan.shard.HistoryClock.repeated_periods:type_name -> vulcan.shard.Period
-	33, // 4: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	34, // 4: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
 	19, // 5: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
 	19, // 6: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
 	6,  // 7: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
@@ -3200,11 +3299,11 @@ var file_shardpb_records_proto_depIdxs = []int32{
 	19, // 11: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
 	8,  // 12: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
 	7,  // 13: vulcan.shard.VersionRecord.draft_edits:type_name -> vulcan.shard.EditSummary
-	34, // 14: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	35, // 14: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
 	9,  // 15: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	35, // 16: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	36, // 16: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
 	19, // 17: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	36, // 18: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	37, // 18: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
 	12, // 19: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
 	19, // 20: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
 	15, // 21: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
@@ -3212,28 +3311,29 @@ var file_shardpb_records_proto_depIdxs = []int32{
 	17, // 23: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
 	22, // 24: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
 	23, // 25: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	35, // 26: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	36, // 26: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
 	24, // 27: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
 	21, // 28: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
-	35, // 29: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	35, // 30: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	37, // 31: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
+	36, // 29: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	36, // 30: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	38, // 31: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
 	20, // 32: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	38, // 33: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	39, // 33: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
 	12, // 34: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
 	19, // 35: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
 	25, // 36: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	28, // 37: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	39, // 38: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	27, // 39: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
-	28, // 40: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
-	19, // 41: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	29, // 42: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	29, // 37: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	40, // 38: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	28, // 39: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
+	27, // 40: vulcan.shard.IntentRecord.time_changes:type_name -> vulcan.shard.TimeChange
+	29, // 41: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
+	19, // 42: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	30, // 43: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
@@ -3259,7 +3359,7 @@ func file_shardpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_records_proto_rawDesc), len(file_shardpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -815,6 +815,13 @@ func (m *IntentRecord) CloneVT() *IntentRecord {
 		}
 		r.MtimeChanges = tmpContainer
 	}
+	if rhs := m.TimeChanges; rhs != nil {
+		tmpContainer := make([]*TimeChange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TimeChanges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -823,6 +830,27 @@ func (m *IntentRecord) CloneVT() *IntentRecord {
 }
 
 func (m *IntentRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *TimeChange) CloneVT() *TimeChange {
+	if m == nil {
+		return (*TimeChange)(nil)
+	}
+	r := new(TimeChange)
+	r.Inode = m.Inode
+	r.OldMtimeNs = m.OldMtimeNs
+	r.NewMtimeNs = m.NewMtimeNs
+	r.OldCtimeNs = m.OldCtimeNs
+	r.NewCtimeNs = m.NewCtimeNs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *TimeChange) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2212,11 +2240,59 @@ func (this *IntentRecord) EqualVT(that *IntentRecord) bool {
 			}
 		}
 	}
+	if len(this.TimeChanges) != len(that.TimeChanges) {
+		return false
+	}
+	for i, vx := range this.TimeChanges {
+		vy := that.TimeChanges[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TimeChange{}
+			}
+			if q == nil {
+				q = &TimeChange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *IntentRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*IntentRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TimeChange) EqualVT(that *TimeChange) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Inode != that.Inode {
+		return false
+	}
+	if this.OldMtimeNs != that.OldMtimeNs {
+		return false
+	}
+	if this.NewMtimeNs != that.NewMtimeNs {
+		return false
+	}
+	if this.OldCtimeNs != that.OldCtimeNs {
+		return false
+	}
+	if this.NewCtimeNs != that.NewCtimeNs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TimeChange) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TimeChange)
 	if !ok {
 		return false
 	}
@@ -4545,6 +4621,20 @@ func (m *IntentRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TimeChanges) > 0 {
+		for iNdEx := len(m.TimeChanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TimeChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if len(m.MtimeChanges) > 0 {
 		for iNdEx := len(m.MtimeChanges) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.MtimeChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4616,6 +4706,68 @@ func (m *IntentRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TimeChange) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TimeChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TimeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewCtimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NewCtimeNs))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.OldCtimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OldCtimeNs))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.NewMtimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NewMtimeNs))
+		i--
+		dAtA[i] = 0x19
+	}
+	if m.OldMtimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OldMtimeNs))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Inode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inode))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -5773,6 +5925,37 @@ func (m *IntentRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.TimeChanges) > 0 {
+		for _, e := range m.TimeChanges {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TimeChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Inode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Inode))
+	}
+	if m.OldMtimeNs != 0 {
+		n += 9
+	}
+	if m.NewMtimeNs != 0 {
+		n += 9
+	}
+	if m.OldCtimeNs != 0 {
+		n += 9
+	}
+	if m.NewCtimeNs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11426,6 +11609,150 @@ func (m *IntentRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeChanges = append(m.TimeChanges, &TimeChange{})
+			if err := m.TimeChanges[len(m.TimeChanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TimeChange) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TimeChange: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TimeChange: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inode", wireType)
+			}
+			m.Inode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Inode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldMtimeNs", wireType)
+			}
+			m.OldMtimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OldMtimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewMtimeNs", wireType)
+			}
+			m.NewMtimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewMtimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldCtimeNs", wireType)
+			}
+			m.OldCtimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OldCtimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewCtimeNs", wireType)
+			}
+			m.NewCtimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewCtimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,66 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/copycleanup"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+// cleanUpCopies removes the temporary files and trees of sessions that have ended.
+func (l *leader) cleanUpCopies() error {
+	// An unused cluster may be importing a backup.
+	if l.getMap().GetClusterVersion() < version.Format5 || l.getMap().CheckUnused() == nil {
+		return nil
+	}
+	names, err := l.listAbandonedNames()
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	return l.removeAbandonedCopies(names)
+}
+
+func (l *leader) listAbandonedNames() ([]*shardpb.TemporaryName, error) {
+	names := make([][]*shardpb.TemporaryName, l.shards.Count())
+	err := l.shards.ForEach(l.ctx, func(ctx context.Context, shard ids.GroupID) error {
+		response, err := leaderclient.Call(ctx, l.shards.client.Router(), shard, shardpb.ListAbandonedNames,
+			&shardpb.ListAbandonedNamesRequest{Group: uint32(shard)})
+		names[shard-1] = response.GetNames()
+		return err
+	})
+	return slices.Concat(names...), err
+}
+
+func (l *leader) removeAbandonedCopies(names []*shardpb.TemporaryName) error {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	request := &controlpb.OpenSessionRequest{
+		Name: "copy cleanup", Nonce: rand.Uint64(), NewestFormat: uint32(version.NewestFormat),
+	}
+	result, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_OpenSession{OpenSession: request}})
+	if err != nil {
+		return err
+	}
+	session := result.(*controlpb.OpenSessionResponse).SessionId
+	go func() {
+		for ctxtime.Sleep(ctx, tickInterval) {
+			l.sessions.recordRenewal(ids.SessionID(session), l.GetEpoch(), l.getElapsed())
+		}
+	}()
+	cleaner := copycleanup.NewCleaner(l.shards.client, session)
+	for _, name := range names {
+		l.logger.Info("removing an incomplete copy whose session has ended",
+			"directory", name.Directory, "name", string(name.Name), "session", name.Session)
+		err = errors.Join(err, cleaner.RemoveCopy(ctx, name))
+	}
+	cancel()
+	return errors.Join(err, l.endSessions(l.ctx, []uint64{session}))
+}
