@@ -26,9 +26,30 @@ with SIGKILL, which lost the unsaved bytes of open files.
 
 SIGINT still unmounts, since a person at a terminal sends it.
 
-## What remains
+## systemd
 
-A user other than root must detach before mounting, because `fusermount3` cannot move a mount or `stat` a dead one. The bare directory
-therefore has no write permission for its owner, also after a failed restart. But `fusermount3` calls `access(W_OK)` with the ids that the
-user's jobs have, so the directory is writable while it runs. The mount lists the directory afterwards and logs what it hides. That also
-finds files that jobs saved before the first start.
+With its defaults, systemd killed a stopping mount after 90 s, and started no successor until then.
+
+| Option | Outcome |
+| --- | --- |
+| An infinite stop timeout | The mount point gives `ENOTCONN` until the last job ends |
+| A supervisor as the main process | Not built. It would avoid the timeout in systemd's log, and may suit a reload |
+| **`SendSIGKILL=no` and a timeout of 1 s** | Chosen, with `Type=notify`, because systemd would have to guess the main process beside a predecessor |
+
+The first version still lost the open files when it ran under a real systemd. After the timeout systemd sends SIGTERM again, and a second
+signal ended the process. A test that sent one signal could not show that.
+
+## Jobs that span a restart
+
+Refusing a file to everyone while the predecessor writes it would break `tail` and shared logs for days, and so would hinder a reload. Only the
+writer and its descendants are refused. Their working directories stay in the predecessor, so the records go both ways. They are in one
+subdirectory per inode, which an open reads without a cache: a poll would miss a file that was just opened. A mount without a predecessor
+pays one atomic load.
+
+## The bare directory
+
+A user other than root must detach before mounting, because `fusermount3` cannot move a mount or `stat` a dead one. It also needs a writable
+directory, so a [placeholder](bugs/disks-7-restart-in-chroot-uncovers-mount-point.md) takes the path meanwhile.
+
+The directory keeps no write permission after an unmount. Only the immutable attribute stops root, but it also makes `rm -r` fail. It is
+therefore set for the permanent mount points of the unit and of `/etc/fstab`, and not for the temporary ones of demos and tests.

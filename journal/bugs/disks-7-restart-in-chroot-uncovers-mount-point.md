@@ -10,3 +10,7 @@
 - **Still open** without a writable parent, user namespaces or `RENAME_EXCHANGE`. The path then names one directory throughout, and `fusermount3` checks it with the credentials of the jobs.
 - **Cost:** two child processes per restart of a user's mount. A kill during it leaves the placeholder until the next start.
 - **Test:** `TestRestartInAChrootNeverUncoversTheMountPoint`, `TestRestartOfAUserMountRefusesLocalSaves` and `TestRestartOfAUserMountSucceedsAfterAKilledOne`. `TestRestartOfAUserMountInAReadOnlyParent` is expected to fail. Only root can open /dev/fuse on the test machines, so the tests make the calls of `fusermount3` for an unprivileged process. The real program ran only as root, in 20 restarts of a patched build.
+
+## Resolution in 0.6.0
+
+A restart that cannot exchange the directory is refused, and leaves the dead mount. `TestRestartOfAUserMountInAReadOnlyParent` asserts that.

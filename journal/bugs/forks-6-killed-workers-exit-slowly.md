@@ -7,3 +7,8 @@
 - **Remains:** after the exit, each descriptor still lists the machine's save records. With 200 files and 2,000 entries in `/dev/shm`, it took 33 s.
 - **Test:** `TestKilledWorkersWithInheritedLocksTakeBoundedCPUTime`.
   `TestKilledWorkersListTheSaveRecordsOncePerExit`, an expected failure, counts the remaining listings.
+
+## Resolution in 0.6.0
+
+There are no save records left to list ([killed-jobs.md](../killed-jobs.md)). The test is now
+`TestKilledWorkersDoNotListTheHolderRecordsForEachFile`.

@@ -1,4 +1,4 @@
-# kills-5: a delayed append is dropped although the file was not rewritten (partly fixed)
+# kills-5: a delayed append is dropped although the file was not rewritten
 
 - **Found by** an independent model that tested killed writers. It is a regression from 0.4.0.
 - **Symptom.** An `O_APPEND` writer is killed during an outage. Another mount changes a byte, or extends the file without `O_APPEND`. The
@@ -10,3 +10,8 @@
   a restarted job that resumes after `SEEK_END` sends the same commit, and the delayed bytes would then corrupt its confirmed output.
 - **Test.** `TestResumedJob/RemoteExtensionFollowsTheDelayedBytes`. `TestDelayedSavesOfKilledWriters/DelayedAppendFollowsAnExtension` is
   expected to fail.
+
+## Resolution in 0.6.0
+
+The bytes are committed before the exit, or else are an unpublished revision in history ([killed-jobs.md](../killed-jobs.md)).
+The test is `TestDelayedSavesOfKilledWriters/DelayedAppendAfterAnExtensionIsInHistory`.

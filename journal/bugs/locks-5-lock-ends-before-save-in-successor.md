@@ -21,3 +21,9 @@ A record from the `close` on was rejected: it would keep the lock for as long as
 
 **Test.** `TestLockOfAStoppingMountEndsAfterSavesInItsSuccessor` and
 `TestUnlockWaitsForSavesOfKilledDescendants`.
+
+## Resolution in 0.6.0
+
+The records are gone, because a killed process exits after its saves ([killed-jobs.md](../killed-jobs.md)). The lock can end before the save of a mapping without a
+descriptor on another mount, on every kernel. The next holder's lookup of that file waits for the save, with the limits of mapping-after-close.
+The unlock of an SQLite writer whose descriptors a stopping mount may not list gives `EIO`.

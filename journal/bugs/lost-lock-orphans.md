@@ -18,3 +18,8 @@ needs the machine's fork events, for which a mount is not always privileged.
 recorded ancestry reaches one that is older than the holder. Without a record it infers as before, also for forks from before the mount's start.
 
 **Tests.** `TestOpenLockBugs/LostLockFencesExactlyTheDescendantsOfItsHolder`. `TestOrphansWithoutForkEvents` is expected to fail.
+
+## Proof of impossibility
+
+The two runs in the proof of [realuse-5](realuse-5-background-descendant.md) apply with a lock holder in place of the writer: the orphan must be refused in
+one and admitted in the other. They also apply to a fork while no process of the mount is running, because neither source reports past forks.

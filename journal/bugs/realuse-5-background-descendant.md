@@ -17,3 +17,15 @@
 - **Remains:** mounts without `CAP_PERFMON` or `CAP_SYS_ADMIN` or with a boottime offset, forks on a CPU that came online later, and forks
   after a ring has filled, which takes 1,024 threads on one CPU while the mount does not run.
 - **Tests:** `TestHandOffToOrphans`. `TestOrphansWithoutForkEvents` is an expected failure.
+
+## Proof of impossibility
+
+This covers a mount that has neither source of fork events: it lacks the privilege for perf events, and it runs before Linux 6.6 or outside the
+initial namespaces. `cn_bind` (drivers/connector/connector.c) admits unprivileged listeners to the process connector, which the mount now
+uses, but `cn_proc_mcast_ctl` (cn_proc.c) ignores those in other PID or user namespaces.
+
+When the process in between exits, `forget_original_parent` (kernel/exit.c) overwrites `real_parent` of its children. That is the field from which
+`task_state` (fs/proc/array.c) prints `PPid`, and no other keeps the creator. That process has no descriptor of the file, so its exit sends no request.
+Take two runs. In one, a child of the writer starts the tool and exits. In the other, a sibling of the writer, in the same session, process group and
+cgroup, does. The mount gets the same requests and reads the same `/proc`. The first run needs the unsaved bytes, and the second must get the saved
+version without an error, so no answer is right for both.

@@ -1,4 +1,4 @@
-# A killed job's delayed append was added to its restarted job's output (partly fixed)
+# A killed job's delayed append was added to its restarted job's output
 
 - **Found by** an independent model that recorded requests under faults.
 - **Symptom.** A job with unsaved `O_APPEND` bytes was killed during a change of leader. Its restart rewrote or resumed the file, which then
@@ -18,3 +18,8 @@
 - **Cost.** Two fields in format 3. An append after an unseen rewrite needs a second commit. The waits above. Without metadata nodes,
   a killed appender's exit takes 5 s longer. See also [kills-5](kills-5-delayed-append-after-extension.md).
 - **Test.** `TestDelayedSavesOfKilledWriters`, and `TestResumedJob` with an expected failure for the remainder.
+
+## Resolution in 0.6.0
+
+The announcements and waits are gone. A save commits before the exit or never ([killed-jobs.md](../killed-jobs.md)).
+`TestLivingProcessesBesideAKilledJobThatMissesItsDeadline` has the case of the earlier descriptor.

@@ -10,3 +10,7 @@
 - **Limit.** After `execve`, files on a second mount are saved in the order of their descriptors, as with explicit closes.
 - **Cost.** The locks of an exited process last about 5 ms longer. Lock calls wait for that.
 - **Test.** `TestProcessLockEndsAfterEveryCloseOfAnExitOrExecve`
+
+## Resolution in 0.6.0
+
+The limit no longer exists: the unlock waits for the end of the `execve`. The test now puts the file on a second mount for `execve` too.

@@ -1,4 +1,4 @@
-# record-4: A restart of a mount separates cooperating writers (partly open)
+# record-4: A restart of a mount separates cooperating writers
 
 **Found by:** an independent model that checked recorded calls against the promises.
 
@@ -20,3 +20,8 @@ reverted. An `fsync` of the ancestors' descriptors would publish half a rewrite 
 **Cost:** The other client may be another machine, whose save would otherwise have lost.
 
 **Test:** `TestWritersAcrossARestartOfTheirMount`, which marks the open part as expected to fail.
+
+## Resolution in 0.6.0
+
+Both processes record their writable handles, and each refuses those files with `ESTALE` to the writers of the other and their descendants
+([mount-restart.md](../mount-restart.md)). The test is `TestJobThatSpansARestartGetsNoStaleVersion`.

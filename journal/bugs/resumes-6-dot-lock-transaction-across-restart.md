@@ -10,3 +10,8 @@
 - **Cost:** while a stopping mount writes any file, those two calls each scan `/proc/PID/fd`.
 - **Test:** `TestUnsynchronizedDotLockTransactionAcrossARestart`.
   `TestUntraceableDotLockTransactionAcrossARestart` is an expected failure for the limit.
+
+## Resolution in 0.6.0
+
+The record of record-4 shows that the caller writes the database, without its descriptors. If the successor cannot call `fsync` on them, the
+journal's `unlink` and the lock's `rmdir` give `EIO`. The commit then fails, also if SQLite has synchronized the database itself. The test asserts that.

@@ -1,0 +1,40 @@
+# The saves of killed jobs
+
+In 0.5.0 a killed process exited within seconds, and its save continued through an outage. The restarted job could then get those bytes in the
+middle of its own output. Announcements, waits in `stat` and `open`, and records in `/dev/shm` each closed one path to that
+([record-1](bugs/record-1-delayed-append.md)), but `fstat` and Go clients could not wait.
+
+| Option | Outcome |
+| --- | --- |
+| More waits | A reader with an earlier descriptor always remains |
+| The exit waits for the commit | An outage makes jobs unkillable |
+| Cancel the save at the kill | A commit that was sent cannot be cancelled while the shard is unreachable. A change of leader would lose the last output |
+| **The exit waits for the commit or a deadline, and later saves go into history** | Chosen |
+
+## The deadline
+
+It is 15 s, because the longest measured change of leader takes 9.4 s. The kill can follow the commit, so every commit of a mount
+has a deadline. A living writer sends a refused commit again with twice the time, up to 60 s. That adds one field and no round trip.
+The first attempt of a save no longer has to be conditional.
+
+The shard compares the deadline with the time of the log entry, so all replicas agree. The exit waits 2 s longer if a commit is in flight, for the
+difference between cluster times. A shard whose cluster time is further behind the mount's can accept a commit after the exit.
+
+That comparison is not sufficient. An entry can be logged in time and applied late, and a read would meanwhile return the old size. The leader
+therefore refuses reads of a file whose logged commit is overdue, and the client repeats them. A new leader applies such entries before it serves.
+
+All files of a process have one deadline on a mount, or an exit with 100 files would take 25 minutes. Their saves start together.
+
+## Shared working copies
+
+- Appends have no offsets yet, so the mount saves the copy to history, resets it and appends the bytes of the living processes again.
+- A parent that shares the descriptor has already moved past the child's bytes. Removing them would leave zeros, and failing the descriptor
+  would end a job's log because one tool timed out. So the parent's next write or save keeps them. That is its save, not the killed child's.
+- Other positional changes cannot be separated. Committing them later would break the rule, so the copy fails. That also deleted the search
+  of `/proc` for living mappings.
+
+## Mappings without a descriptor
+
+Their exit sends no FLUSH, so nothing can delay it. Lookups wait for that save instead, until the deadline if the mount has seen the kill. The exit status
+from a pidfd needed Linux 6.15, and is no longer used. On older kernels a parent can reap the process before its writeback arrives. Lookups then wait for
+the save, which costs time and gives no wrong answer.
