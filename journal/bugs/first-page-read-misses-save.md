@@ -1,4 +1,4 @@
-# Open: an unused descriptor's first `mmap` or `sendfile` missed another mount's save
+# An unused descriptor's first `mmap` or `sendfile` missed another mount's save
 
 - **Found by** an independent model that tested the mount, as a lead.
 - **Symptom:** after an `O_RDWR` open and another mount's save, both returned the version of the open, where `read` returns the new one.
@@ -10,3 +10,14 @@
 - **Why it was undone** (leases-3): an independent model took the length from a `stat` by name, and got exactly those results. That call
   names no descriptor, and may precede the open. The version of the open is at least whole.
 - **Test:** the expected failure `TestDivergedHandles/FirstPageReadFollowsAnotherMount`.
+
+## Release 0.6.0
+
+The first read of pages now moves to a newer version of the same size, or to a longer one that the mount already knew.
+
+## Proof of impossibility
+
+`fuse_file_mmap` sends no request, so the mount first hears of a mapping at a page fault, when its length is fixed. The program may have
+taken that length before the other mount's save. A shorter version then raises `SIGBUS` in `filemap_fault`, and a longer one shows a prefix
+that is no version. An error would fail a program that has mapped the file before that save, and sends the same READ. The version of the
+open is whole, and the promise to see a save covers only later opens.

@@ -6,3 +6,8 @@
 - **Fix:** the parts of a split mapping count once, and read-only opens account for a read-only mapping each.
 - **Remains:** an open that is mapped twice has the same lines as two mapped opens. There the error prevents a silent loss of stores.
 - **Test:** `TestMappedWorkers/UnmappedOpenOfAMappingProcessWins`, with an expected failure for what remains.
+
+## Release 0.6.0
+
+The error is now the rule, and depends on no count of mappings: that save would undo saved stores. The test is
+`TestMappedWorkers/UnmappedOpenUndoesNoStores`.

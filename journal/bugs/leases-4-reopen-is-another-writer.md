@@ -7,3 +7,8 @@
 - **Fix:** a reopened handle may own any earlier store, and neither side's close counts as idle.
 - **Remains:** on a mapped file, the saved `write` calls of the closed descriptor stop counting, so the reopened one can still mix.
 - **Tests:** in `TestMappedWorkers`, `ReopenContinuesItsWriter`, and the expected failure `ReopenKeepsEarlierWrites`.
+
+## Release 0.6.0
+
+Fixed by [one byte sequence per inode](../one-inode-one-byte-sequence.md).
+The test is `TestMappedWorkers/ReopenKeepsEarlierWrites`.

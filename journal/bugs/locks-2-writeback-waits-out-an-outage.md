@@ -15,3 +15,8 @@ merge. Writing such pages whole would show outdated bytes under a lock. The 5 s 
 **Cost.** A save under record locks uploads whole pages. That cost was not measured.
 
 **Test.** `TestKillEndsAProcessWithDirtyPagesDuringAnOutage`, with an expected failure for what remains.
+
+## Release 0.6.0
+
+A writeback that compares its pages is answered early once a user of the mapping is killed (`openfile/detached_writeback.go`). Failing it
+instead would have turned a delay into errors for the other users of the working copy.

@@ -7,3 +7,8 @@
   that follows. That READ can also overtake the WRITE, as in threads-5.
 - **Failed attempt.** Without the clipping, one run still saved 4,450 zeros instead of 20,624, and lost a store. That change was not kept.
 - **Test.** `TestShortPageReadIncludesARunningExtension`, an expected failure, shows the clipping.
+
+## Release 0.6.0
+
+Fixed by [one byte sequence per inode](../one-inode-one-byte-sequence.md).
+The test is `TestWritesToAMappedFile/ExtensionBesideLocksAndOpensHasNoZeros`.

@@ -6,3 +6,8 @@
   Only GETATTR calls `WaitForMappedExtension`.
 - **Fix.** None was tried.
 - **Test.** `TestRaiseSizeWaitsForAMappedExtension`, an expected failure, shows that order.
+
+## Release 0.6.0
+
+Fixed by [one byte sequence per inode](../one-inode-one-byte-sequence.md).
+The test is `TestWritesToAMappedFile/ExtensionBesideLocksAndOpensHasNoZeros`.

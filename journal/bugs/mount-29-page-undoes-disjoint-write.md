@@ -36,3 +36,12 @@ is the failed attempt: for both programs it finds only the last byte. `fuse_page
 offset, and `S_NOCMTIME` disables it. A writeback just before the other write cannot order the stores that follow it.
 
 **Test.** `TestMappedMerges/StoreMergesWithAWriteToItsPage`, which is expected to fail.
+
+## Release 0.6.0
+
+The later save now gives `EIO`, unless it has overwritten the whole file (`TestMappedMerges/StoreConflictsWithAWriteToItsPage`).
+
+## Proof of impossibility
+
+What remains is a mapping that has stored to every page, beside a write-only open. Program B above is then a rewriter, whose save must
+succeed, and by the table above program A sends the same requests. `TestMappedMerges/StoreToEveryPageIsARewrite` has A.

@@ -25,3 +25,8 @@ other program's `SEEK_END`.
 
 `TestKernelHasTheSizeOfEachDescriptor/CopyIgnoresSeekOfAnotherOpen`, and for what remains
 `TestOpensThatShareAKernelInode/CopyDuringSeekOfAnotherOpen`.
+
+## Release 0.6.0
+
+Fixed by [one byte sequence per inode](../one-inode-one-byte-sequence.md).
+The test is `TestOpensThatShareAKernelInode/CopyDuringSeekOfAnotherOpen`.

@@ -24,3 +24,10 @@ late, the mapping looks as if it were in use, and the open gets the previous ver
 ## Test
 
 `TestSavesThatReadersMustNotice/OpenDuringDelayedSaveOfAMapping`.
+
+## Proof of impossibility
+
+In `fs/fuse/file.c` of Linux 6.12, `fuse_vma_close` sends nothing if the pages are clean, and `fuse_file_put` queues RELEASE in the
+background. So `munmap` returns while the mount is paused, and no other machine can tell that from a mapping that is still in use. An open
+that waited or failed in the first case would do so in the second, where it must return the saved version. No `close` or `fsync` has
+confirmed the stores, and they are saved when the mount resumes.

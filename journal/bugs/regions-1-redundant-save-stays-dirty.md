@@ -9,3 +9,8 @@
   regions (77 before the fix of leases-1). Omitting only saves of a wholly identical version lost 80 of 480. With the fix they lost 0 of 480.
 - **Remains:** the omitted save leaves the mtime unchanged, like the bytes.
 - **Tests:** in `TestMappedWorkers`, `RedundantSaveIsNotRepeated`, and the expected failure `RedundantSaveSetsMtime`.
+
+## Release 0.6.0
+
+With [one byte sequence per inode](../one-inode-one-byte-sequence.md) there is no redundant save. A partial save that overlaps
+saved stores gives `EIO`. The test is `TestMappedWorkers/WriterWithTheSameHeaderUndoesNoStores`.

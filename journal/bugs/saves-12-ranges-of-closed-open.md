@@ -12,3 +12,7 @@
 - **Prototype, not shipped:** a save fails with `EIO` if its only overlap with other writers is stores that an ended mapping may have made. No update was lost in 32 files, and 31 stopped on that error. In the other, `pread` returned old bytes after the same process's store and `fsync` (pread-after-own-store). It also fails a rewriter whose save wins today, because that sends the same requests.
 - **Review** by another model, against Linux 6.12.124: the facts about the kernel hold, but the argument needs both opens to exist at the writeback. An open that came later cannot have made those stores.
 - **Second fix:** saved stores leave the footprint once every `O_RDWR` open from before their writeback has been released (`listEndedStoreOwners`). The test is `TestWritersOfOneMount/LaterOpenOwnsNoStoresOfAnEndedMapping`. Two of the three losses that the fuzzer of disjoint writers had found in 11 seeds were of this kind. In all seven that it reduced afterwards, the surviving open preceded the store. That case stays open.
+
+## Release 0.6.0
+
+The prototype is now the rule: that save gives `EIO`. If the stores cover every page, the proof of mount-29 applies.

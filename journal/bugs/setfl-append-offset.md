@@ -11,3 +11,8 @@ locked append saves the right bytes, but leaves the offset at 12 instead of 4.
 size would have to be that of the shorter version beforehand, which makes copies from the longer one stop early (reads-10).
 
 **Expected failure.** `TestOpenWriterBugs/AppendOffsetAfterSettingTheAppendFlag`.
+
+## Release 0.6.0
+
+Fixed by [one byte sequence per inode](../one-inode-one-byte-sequence.md).
+The test is `TestReadWriteOpensOfTwoVersions/AppendOffsetAfterSettingTheAppendFlag`.

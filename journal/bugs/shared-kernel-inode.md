@@ -22,3 +22,15 @@ concurrent `fstat` can still make the kernel ignore the short read.
 ## Test
 
 `TestOpensThatShareAKernelInode`, `TestDivergedHandles/SendfileRefusesPagesOfAnotherOpen`.
+
+## Release 0.6.0
+
+Opens by name have [one byte sequence per inode](../one-inode-one-byte-sequence.md), which fixes sendfile-beside-mapping. On a
+bind-mounted file, a writer that follows a reader cannot map it (`ENODEV`), and a reader that follows a writer has direct I/O.
+
+## Proof of impossibility
+
+That later reader's private mappings, and on some kernels its `sendfile`, still use the writer's pages. An open of a bind-mounted file sends
+no LOOKUP, so it has the writer's inode. `fuse_file_mmap` permits `MAP_PRIVATE` whatever OPEN has replied, and `filemap_fault` and
+`filemap_splice_read` send no request for a cached page. The only call that could fail is the open, which is the same for a program that
+only calls `read`.

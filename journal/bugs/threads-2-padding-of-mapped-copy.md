@@ -27,3 +27,8 @@ before it sends a direct write. A lookup or open during the write can also raise
 
 `TestWritesToAMappedFile/SendfileDuringOwnExtension` had 1,884 wrong reads during 5,000 writes before the fix. It reports up to five as an
 expected failure, and fails on more.
+
+## Release 0.6.0
+
+Fixed by [one byte sequence per inode](../one-inode-one-byte-sequence.md).
+The test is `TestWritesToAMappedFile/SendfileDuringOwnExtension`.

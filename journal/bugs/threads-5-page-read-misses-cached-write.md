@@ -8,3 +8,8 @@
   silently. 11% still get the `EIO` of write-before-mapping. A fault is also inspected after its read, when the mapped copy is known.
 - **Remains,** not traced: a READ can probably overtake a WRITE whose handler has not started. In four runs of 2 s, a loop missed 2 writes, and 36 before.
 - **Tests:** `TestPageReadIncludesRunningCachedWrites`, and the expected failure `TestMappedWorkers/CachedWriteSurvivesAPageRead`.
+
+## Release 0.6.0
+
+Fixed by [one byte sequence per inode](../one-inode-one-byte-sequence.md).
+The test is `TestMappedWorkers/CachedWriteSurvivesAPageRead`.

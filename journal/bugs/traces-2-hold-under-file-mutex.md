@@ -9,3 +9,7 @@
 - **Remains,** by reading and not reproduced: the call still runs under the mutex after eight consecutive changes of the version, and when
   a lock call or a gateway's open replaces an existing working copy.
 - **Test:** `TestKillEndsAProcessWithAnUnlinkedFileDuringAnOutage`.
+
+## Release 0.6.0
+
+A lock call and a gateway's open now release the mutex too. No test forces that case, because the outage must begin between two of their calls.

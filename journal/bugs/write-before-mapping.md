@@ -34,3 +34,8 @@
 - **Tests:** in `TestOwnMapping`, `WorkersWithOneHeaderKeepTheirStores`, `SaveThatWouldUndoOwnStoreFails`,
   `WriteBeforeAMappingWithoutRequests`, and the expected failure `MappingShowsOwnEarlierWrite`. For the undone attempt, also
   `TestRefusedWritesBesideMappings/FaultAfterLargeWriteFailsNoSave`.
+
+## Release 0.6.0
+
+With [one byte sequence per inode](../one-inode-one-byte-sequence.md) a mapping shows the writes of its own open. If it would miss
+the stores of another, `mmap` gives `ENODEV` or the access raises `SIGBUS`. The tests are in `TestOwnMapping`.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // TestDivergedHandles checks read-write opens of one process that have separate working copies.
@@ -85,6 +87,12 @@ func testFirstPageReadFollowsAnotherMount(t *testing.T, f fixture) {
 	file := openFile(t, a, os.O_RDWR)
 	saveFile(t, b, "1111")
 	require.Equal(t, "1111", sendWholeFile(t, file))
+
+	file = openFile(t, a, os.O_RDWR)
+	saveFile(t, b, "22")
+	actual := sendWholeFile(t, file)
+	require.Contains(t, []string{"1111", "22"}, actual)
+	knownbug.ExpectFailure(t, "first-page-read-misses-save", actual == "1111", "sendfile missed a shorter version")
 }
 
 func testIdleCloseAfterSendfilePublishesNoRewrite(t *testing.T, f fixture) {

@@ -18,7 +18,8 @@ func TestMappedWorkers(t *testing.T) {
 		testSavedHeaderKeepsLaterOpensCoherent, testReopenContinuesItsWriter, testChildCloseSavesItsStores,
 		testUnmappedOpenUndoesNoStores, testStoresWithoutEvidence, testWriteAfterAPreviewedSize,
 		testFaultsBesideOpensAndTruncations, testReopenKeepsEarlierWrites, testIdleCloseBesidePendingTimes,
-		testCachedWriteSurvivesAPageRead,
+		testCachedWriteSurvivesAPageRead, testReopenOfAMappedWriterMixesWithNoOther,
+		testIdleCloseOfAMappedFileSavesNoWrite,
 		testReaderHidesNoWritableMapping, testWorkersMapTheirOwnExtensions, testUnrelatedChildSavesNoStores)
 }
 
@@ -156,6 +157,38 @@ os.sendfile(os.open("/dev/null", os.O_WRONLY), first, 0, 1)
 write_page(reopen_file(first), 0, "W")
 os.close(first)
 send_line(read_saved())`))
+}
+
+func testReopenOfAMappedWriterMixesWithNoOther(t *testing.T, f fixture) {
+	require.Equal(t, "EIO W.W", runMappedWorkers(t, f, "file", `
+first = open_file()
+store_pages(mmap.mmap(first, 0), " .").close()
+write_page(first, 0, "M")
+second = reopen_file(first)
+os.close(first)
+writer = os.open(path, os.O_WRONLY)
+for index in 0, 2: write_page(writer, index, "W")
+os.close(writer)
+write_page(second, 1, "M")
+report_call(os.close, second)`))
+}
+
+func testIdleCloseOfAMappedFileSavesNoWrite(t *testing.T, f fixture) {
+	for name, statement := range map[string]string{
+		"times": "os.utime(writer, (5, 5))",
+		"refused lock": `
+fcntl.flock(os.open(remote_path, os.O_RDONLY), fcntl.LOCK_EX)
+try: fcntl.flock(idle, fcntl.LOCK_EX | fcntl.LOCK_NB)
+except BlockingIOError: pass`,
+	} {
+		require.Equal(t, "...", runMappedWorkers(t, f, name, `
+idle = open_file()
+mapping = mmap.mmap(idle, 0)
+writer = open_file()
+write_page(writer, 0, "W")
+`+statement+`
+report_call(os.close, idle)`), name)
+	}
 }
 
 func testReopenKeepsEarlierWrites(t *testing.T, f fixture) {

@@ -19,6 +19,7 @@ func TestWritesToAMappedFile(t *testing.T) {
 		testWriteBesideMmapCallsKeepsALaterStore,
 		testStoresToItsPageDoNotUndoAWrite,
 		testSendfileDuringOwnExtension,
+		testExtensionBesideLocksAndOpensHasNoZeros,
 	)
 }
 
@@ -100,6 +101,31 @@ assert os.wait()[1] == 0
 assert counters[1] == state[COUNT], f"{counters[1]} of {state[COUNT]} increments remain"`
 	a, _ := f.getPaths("file")
 	runShell(t, f.Directory, `python3 -c "$@"`, program, a)
+}
+
+func testExtensionBesideLocksAndOpensHasNoZeros(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	program := startSteppedProgram(t, f.a, sharedPagePrologue+`
+mapping[:], state[COUNT], pipe, libc = b"x" * 4096, 4096, os.pipe(), ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+address = libc.mmap(None, 1 << 30, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+def store_last_byte(): ctypes.memset(address + state[COUNT] - 1, ord("x"), 1); time.sleep(0.0001)
+def cycle_lock(): fcntl.flock(descriptor, fcntl.LOCK_EX); fcntl.flock(descriptor, fcntl.LOCK_UN)
+def cycle_open(): os.close(os.open(sys.argv[1], os.O_RDWR))
+def check_tail():
+    if os.sendfile(pipe[1], descriptor, state[COUNT] - 1, 1024): assert 0 not in os.read(pipe[0], 1024)
+steps = store_last_byte, cycle_lock, cycle_open, check_tail
+for step in steps:
+    if os.fork() == 0:
+        while not state[STOP]: step()
+        os._exit(0)
+deadline = time.monotonic() + 5
+while time.monotonic() < deadline: state[COUNT] += os.write(descriptor, b"x" * 300)
+state[STOP] = 1
+assert all(os.wait()[1] == 0 for _ in steps)
+os.fsync(descriptor)`, a)
+	program.waitForExit()
+	require.Zero(t, strings.Count(loadFile(t, b), "\x00"))
 }
 
 func testSendfileDuringOwnExtension(t *testing.T, f fixture) {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Before Linux 6.6 the first open with these flags uses the page cache, so that it can be mapped.
+// The first open with these flags uses the page cache, so that it can be mapped.
 const readableAppendFlags = os.O_RDWR | os.O_APPEND
 
 func testAppendAtOutdatedSizeLeavesNoStalePages(t *testing.T, f fixture) {
@@ -48,8 +48,7 @@ func testReadableAppendsAcrossPagesStayContiguous(t *testing.T, f fixture) {
 	}
 }
 
-// Before Linux 6.6 the second open cannot share a mapping that begins after it.
-func testWriteBesideLaterMappingIsKeptOrFails(t *testing.T, f fixture) {
+func testWriteBesideLaterMappingIsKept(t *testing.T, f fixture) {
 	for _, firstIndex := range []int{0, 1} {
 		a, b := f.getPaths(strconv.Itoa(firstIndex))
 		saveFile(t, a, "..")
@@ -57,12 +56,8 @@ func testWriteBesideLaterMappingIsKeptOrFails(t *testing.T, f fixture) {
 		mapFile(t, files[0], 2, unix.PROT_READ|unix.PROT_WRITE)[0] = 'm'
 		writeStringAt(t, files[1], "w", 1)
 		require.NoError(t, files[firstIndex].Close())
-		expected := "mw"
-		if err := files[1-firstIndex].Close(); err != nil {
-			require.ErrorIs(t, err, unix.EIO)
-			expected = []string{"m.", ".w"}[firstIndex]
-		}
-		require.Equal(t, expected, loadFile(t, b))
+		require.NoError(t, files[1-firstIndex].Close())
+		require.Equal(t, "mw", loadFile(t, b))
 	}
 }
 

@@ -23,6 +23,7 @@ func TestOpensThatShareAKernelInode(t *testing.T) {
 		testCachedReadEndsAtTheMappedCopy,
 		testFollowersOfABindMountedFile,
 		testBindMountedReaderDuringStores,
+		testBindMountedReaderAfterAMapping,
 		testStatOfBindMountedFileAfterStatByName,
 		testSendfileOfUnsavedBytesBesideAMapping,
 		testCopyDuringSeekOfAnotherOpen,
@@ -63,6 +64,21 @@ func testBindMountedReaderDuringStores(t *testing.T, f fixture) {
 	_, err := unix.Mmap(int(openFile(t, bound, os.O_RDWR).Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.ErrorIs(t, err, unix.ENODEV)
 	require.Equal(t, "0000", readWholeFile(t, reader))
+}
+
+func testBindMountedReaderAfterAMapping(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	saveFile(t, a, "0000")
+	bound := bindMountFile(t, a)
+	mapping := mapFile(t, openFile(t, bound, os.O_RDWR), 4, unix.PROT_READ|unix.PROT_WRITE)
+	reader := openFile(t, bound, os.O_RDONLY)
+	private, err := unix.Mmap(int(reader.Fd()), 0, 4, unix.PROT_READ, unix.MAP_PRIVATE)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(private)) }()
+	copy(mapping, "AA")
+	require.Equal(t, "0000", readWholeFile(t, reader))
+	require.Contains(t, []string{"0000", "AA00"}, string(private))
+	knownbug.ExpectFailure(t, "bind-mounted-file", string(private) == "AA00", "a private mapping showed unsaved stores")
 }
 
 func testStatOfBindMountedFileAfterStatByName(t *testing.T, f fixture) {
