@@ -42,7 +42,7 @@ func (i *fileInfo) Sys() any {
 		Inode:          i.attributes.Inode,
 		UID:            i.attributes.Uid,
 		GID:            i.attributes.Gid,
-		LinkCount:      i.attributes.LinkCount,
+		LinkCount:      i.attributes.GetReportedLinkCount(),
 		AllocatedBytes: int64(i.attributes.AllocatedBytes),
 		AccessTime:     time.Unix(0, i.attributes.AtimeNs),
 		ChangeTime:     time.Unix(0, i.attributes.CtimeNs),

@@ -26,8 +26,7 @@ The chosen option would leak access wherever no request follows. `canDeferError`
 - A directory that is a mount point in the caller's namespace, or in that of any process of the same user.
 - Mounts with `entry_cache`, where the next component may need no request.
 
-Those calls get their own errno if nothing is mounted on or below the name, and `ENOMEM` otherwise. In the first case the kernel drops
-the dentry, and `getcwd` below it fails until the next successful lookup of the name.
+Those calls get their own errno if no mount is on or below the name and it is no working directory, and `ENOMEM` otherwise.
 
 ## Moves
 

@@ -11,3 +11,10 @@ kernel keeps such a lock itself and sends no request.
 conflicting lock on every open directory. That would block waiting callers forever, and break locks on one mount, which work.
 
 **Test.** `TestOpenLockBugs/DirectoryLockExcludesAnotherMount`, expected to fail.
+
+## Proof of impossibility
+
+`sys_flock` in `fs/locks.c` calls `f_op->flock` if it exists, and `locks_lock_file_wait` otherwise. `vfs_lock_file` does the same with
+`f_op->lock`. `fuse_dir_operations` has neither method. A FIFO gets `pipefifo_fops` from `init_special_inode`, which has neither too.
+So the call succeeds without a request, even while the mount is paused. Its only earlier requests are those of any `opendir`, which must
+succeed on all mounts at once. Polling `/proc/locks` finds the lock only after its holder has entered the critical section.

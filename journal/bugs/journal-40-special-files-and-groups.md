@@ -8,3 +8,9 @@
   the mount no request, so only `kernel_permissions` refuses it. `TestAccessRules/FIFOCannotBeReopenedForWriting` is
   expected to fail. Without that option, `fuse_permission` sends a request only for `access`, `chdir` and execution.
 - **Devices:** not run. With `allow_devices`, an open that the mount cannot inspect has the same cause.
+
+## Proof of impossibility
+
+This holds without `default_permissions`. `proc_pid_get_link` jumps to the descriptor's dentry, which has no `d_weak_revalidate`. `may_open` calls
+`fuse_permission`, which returns 0 for `MAY_WRITE`, and `fifo_open` involves no file system. So the mount receives nothing that it could refuse.
+`default_permissions` applies to a whole connection; `journal/fuse-requests.md` has its cost.

@@ -7,15 +7,25 @@
 **Cause:** The kernel gives each mount its own `st_dev`, so `mv` takes the two paths for different files. After `EXDEV` it unlinks the
 destination, and then opens the source.
 
-**Fix:** FUSE attributes have no field for `st_dev`, and the UNLINK is the same request that `rm` sends. So if the caller is named `mv`,
-the mount resolves its arguments. If one names the same entry through another Vulcan mount, the removal gives `EBUSY`.
+**Fix:** A removal gives `EBUSY` in two cases, whatever the program is:
 
-**Still open** for other programs, such as Python's `shutil.move`: their requests equal those of an intended copy and removal.
-The check also misses a source behind a symbolic link in the destination's mount, one whose mount does not answer within 5 s,
-and, in a container, a relative one with an absolute link. A model that tested the fix found three more gaps, which are closed: `root_squash`,
-absolute paths with such links, and nested mounts.
+- One of its arguments names the same entry through another Vulcan mount.
+- The thread has opened the file for reading, and a version with the same size and first MiB has replaced it since, as in Python's `shutil.move`.
 
-**Cost:** One read of `/proc` per removal. For `mv`, also one of its mount table.
+**Rejected:** Refusing `O_TRUNC` while the caller has the file open through another mount. Reading a file while rewriting it is what whole versions
+allow. Recognizing `mv` by its name missed `cp --remove-destination`.
 
-**Test:** `TestNodeSelection/MoveOntoItselfThroughTwoMounts`, `MoveOntoItselfFromANestedMountOrInAContainer` and
-`TestMoveOntoItselfFromARootSquashMountIsRefused`. `LibraryMoveOntoItselfThroughTwoMounts` is expected to fail.
+**Still open:** A program whose paths are not arguments, and that removes the destination first. The first check also
+misses a source behind a symbolic link in the destination's mount, one whose mount does not answer within 5 s,
+and, in a container, a relative one with an absolute link. `vulcan restore` recovers the file.
+
+**Cost:** One read of `/proc` per removal. If an argument has the removed name, also one of the mount table.
+
+**Test:** `TestNodeSelection/MoveOntoItselfThroughTwoMounts`, `MoveOntoItselfFromANestedMountOrInAContainer`,
+`LibraryMoveOntoItselfThroughTwoMounts` and `TestMoveOntoItselfFromARootSquashMountIsRefused`.
+
+## Proof of impossibility
+
+This covers programs whose paths are not arguments. `generic_fillattr` and `fuse_fillattr` take `st_dev` from the superblock, and each connection has its own.
+`do_renameat2` gives `EXDEV` before it looks up either last component. So the mounts receive the same requests as from a program that
+examines a file through one mount, and intends to remove it through the other. That removal must succeed.

@@ -9,6 +9,6 @@
 - **Rejected** by reasoning. Pausing all partitions lets a stream of `stat`
   calls stall every `mkdir`.
 - **Cost.** One field per partition, and no further call.
-- **Remains.** The count can have an `rmdir` but not a `mkdir` that preceded it, or the reverse, if both ran during the `stat`. Renames into and
-  out of the directory count as those.
-- **Test.** `TestLinkCountOfSplitDirectoryHasWholeRenames`, which has the expected failure for the remainder
+- **Second fix.** The sum could still have an `rmdir` but not a `mkdir` that preceded it. So `stat` now reports 1 for a split directory, which
+  `find` and `fts` take as an unknown count. ext4 does that beyond 65,000 subdirectories. Clients of 0.5.0 still report the sum.
+- **Test.** `TestSplitDirectoryReportsAnUnknownLinkCount`.

@@ -1,4 +1,4 @@
-# programs-11: A file that was ever locked gave `ESTALE` through overlayfs (partly open)
+# programs-11: A file that was ever locked gave `ESTALE` through overlayfs
 
 **Found by:** an independent model that tested real programs on the mount.
 
@@ -10,10 +10,10 @@ turns a change of node into `ESTALE`.
 
 **Fix:** A call that opens nothing gets the newest reader's node, and so does an open through an overlay.
 
-**Still open:** An open outside the overlay, while the file is open inside, needs its own node and so changes the dentry. The
-overlay's opens are recognized with the limits of saves-13.
+Below an overlay's [layer](saves-13-overlay-o-path.md), every LOOKUP returns that node. The OPEN of a reader outside the overlay, which lacks the overlay's
+`O_NOATIME`, refuses it and gets a private one. The overlay keeps the old dentry, whose next revalidation succeeds.
 
-**Cost:** One read of the mount table per LOOKUP and OPEN of such a file by another path than its own.
+**Wrong guess:** We expected to need a read-only mount without private nodes. The test that asserted `ESTALE` on a writable one read the file.
 
-**Test:** `TestNodeSelection/OverlayReadsALockedFileBesideAReader` and `StatOfALockedFileKeepsTheDescriptorPath`.
-`OverlayReadsALockedFileBesideADirectReader` is expected to fail.
+**Test:** `TestNodeSelection/OverlayReadsALockedFileBesideAReader`, `OverlayReadsALockedFileBesideADirectReader` and
+`StatOfALockedFileKeepsTheDescriptorPath`.

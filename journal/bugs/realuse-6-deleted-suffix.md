@@ -14,3 +14,10 @@ inode, and the next reader's open would change the node all the same.
 
 **Test:** `TestKernelIdentity/ListingOfHardLinksKeepsTheProgramPath`, and `DescriptorPathOfAWriterAfterStat`, which is expected to
 fail.
+
+## Proof of impossibility
+
+`d_path` adds the suffix if `d_unlinked` holds, that is, if the dentry is unhashed. A name has one hashed dentry, and a dentry has one inode, with one
+`i_mapping` and one `i_size`. A writer and a reader can both map the file, and the reader must not see the writer's unsaved stores, so they need two
+inodes. The open by name of the second needs its inode under that name, so `fuse_dentry_revalidate` has to invalidate the first one's dentry.
+`d_splice_alias` hashes an old dentry again only for directories. The proof covers a second open; a `stat` alone could in principle keep the dentry.

@@ -15,3 +15,9 @@ whose call the mount cannot inspect.
 **Cost:** One helper call per watched node and close.
 
 **Test:** `TestKernelIdentity/WatchOnAFileSeesWrites`, which marks the open part as expected to fail.
+
+## Proof of impossibility
+
+`fsnotify_modify` reports to the marks of the written inode and of its parent. `inotify_add_watch` marks the inode that the name had then, which
+readers share. The writer needs another inode, as [realuse-6](realuse-6-deleted-suffix.md) shows, and no FUSE notification causes an event. So
+the write itself cannot report to that watch. Until the save, the watcher would also read the unchanged version.

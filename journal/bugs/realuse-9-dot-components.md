@@ -8,9 +8,15 @@
 
 **Fix:** The LOOKUP of a directory that the caller may not search gives `EACCES` if the caller's path continues with `.` or `..` there.
 
-**Still open:** Paths that the mount cannot match to that directory, as through a symbolic link or a bind mount, and calls whose path it does
-not read, such as `chdir`. Only `kernel_permissions` covers them. It stays off, because every path walk would then read the root's shard.
+**Still open:** Paths that the mount cannot match to that directory, as through a symbolic link or a bind mount, and calls that it
+cannot inspect. Only `kernel_permissions` covers them. It stays off, because every path walk would then read the root's shard.
 
 **Cost:** One inspection per lookup of such a directory.
 
 **Test:** `TestKernelIdentity/DotComponentsNeedSearchPermission`, which marks the open part as expected to fail.
+
+## Proof of impossibility
+
+This holds without `default_permissions`. `may_lookup` calls `fuse_permission` with `MAY_EXEC`, which sends no request for a directory, and
+`handle_dots` calls no file system method. So `open("closed", O_PATH)`, which must succeed, and `open("closed/..", O_PATH)` send the same single LOOKUP.
+Only the path distinguishes them, which another thread can overwrite once `getname` has copied it. `openat(descriptor, "..", O_PATH)` sends nothing.

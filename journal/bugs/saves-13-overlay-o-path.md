@@ -6,12 +6,14 @@
 
 **Cause:** An `O_PATH` descriptor needs its own node, and overlayfs refuses a change of node.
 
-**Fix:** An overlay never writes its lower file, so such an open gets the readers' node. The mount recognizes it if the caller's
-mount table maps the opened path to this file through a `lowerdir`. A prototype that gave every `O_PATH` the shared node let a
-mapping of the reopened descriptor change a reader's pages.
+**Fix:** An overlay never writes its lower file, so below a layer every LOOKUP returns the readers' node. The mount learns of a layer from the STATFS
+that `ovl_check_namelen` sends for it during `mount`, so no path is compared.
 
-**Still open:** A path with a symbolic link, a `lowerdir` that names the directory in another way, and uninspected calls.
+**Failed attempts:** Mapping the opened path through the caller's mount table missed symbolic links, bind mounts and relative layers.
+Giving every `O_PATH` the shared node once let a mapping of the reopened descriptor change a reader's pages.
 
-**Cost:** One read of the mount table per `O_PATH` open of a file by another path than its own.
+**Limit:** A mount that cannot inspect the `mount` call does not know the layer, and the overlay gives `ESTALE`.
 
-**Test:** `TestKernelIdentity/OverlayOpensAFileWithOPath`; `OverlayOpensASymbolicLinkWithOPath` is expected to fail.
+**Cost:** One inspection per `statfs`. Below a layer, a writer outside the overlay walks its path twice.
+
+**Test:** `TestKernelIdentity/OverlayOpensAFileWithOPath` and `OverlayOpensASymbolicLinkWithOPath`.

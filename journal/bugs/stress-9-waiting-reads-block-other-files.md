@@ -7,3 +7,9 @@
 - **Still open:** single pages cannot be refused, so 12,288 waiting reads of them still fill that limit at 1 GiB, as 65,535 do without a memory limit.
 - **Cost:** refused ranges are read one page at a time.
 - **Test:** `TestWaitingReadAheadDelaysNoOtherFile`, `TestStalledReadAheadIsRefusedButItsRepetitionIsNot`. `TestThousandsOfWaitingPageReadsDelayNoOtherFile` is expected to fail.
+
+## Proof of impossibility
+
+`fuse_send_readpages` and the RELEASE of a closed file use `fuse_simple_background`. `flush_bg_queue` passes those on in one order, and only while
+fewer than `max_background` are active, which has 16 bits in INIT. A waiting READ leaves that count only by its reply. During an outage that reply
+can only be an error, and a READ of one page from read-ahead equals that from `fuse_read_folio`, whose error `filemap_fault` turns into `SIGBUS`.

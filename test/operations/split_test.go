@@ -100,7 +100,7 @@ func TestSplitDirectory(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 
 	// The attributes cover all partitions.
-	require.EqualValues(t, 2+subdirectoryCount, getStat(otherRun).Nlink)
+	require.EqualValues(t, 1, getStat(otherRun).Nlink)
 	require.NoError(t, os.Chtimes(run, time.Time{}, time.Unix(1000, 0)))
 	require.EqualValues(t, 1000, getStat(otherRun).Mtim.Sec)
 	require.NoError(t, os.WriteFile(run+"/result", []byte("ACGT"), 0o644))

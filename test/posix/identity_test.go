@@ -141,7 +141,7 @@ func testOverlayCopiesUpAFileThroughAnIndirectPath(t *testing.T, f fixture) {
 				}
 				`+setup+`
 				echo upper >> "$path/file"; cat "$path/file" 2>&1 | sed 's/.*: //'`, f.a)
-			expectOutcome(t, "resumes-5", "lower\nupper\n", "Stale file handle\n", output)
+			require.Equal(t, "lower\nupper\n", output)
 			require.Equal(t, "lower\n", loadFile(t, f.b+"/data/file"))
 		})
 	}
@@ -184,10 +184,7 @@ func testOverlayOpensASymbolicLinkWithOPath(t *testing.T, f fixture) {
 	output := runInMountNamespace(t, t.TempDir(), `
 		mkdir empty merged; mount -t overlay overlay -o "lowerdir=$1:empty" merged; cat merged/file > /dev/null
 		ln -s merged/file link; python3 -c 'import os; os.open("link", os.O_PATH)' 2>&1 | tail -n 1`, f.a)
-	if output != "" {
-		require.Contains(t, output, "Stale file handle")
-	}
-	knownbug.ExpectFailure(t, "saves-13", output != "", "O_PATH of a lower file gives ESTALE")
+	require.Empty(t, output)
 }
 
 func testRepeatedLinksKeepTheDescriptorPath(t *testing.T, f fixture) {
@@ -342,6 +339,9 @@ func testDotComponentsNeedSearchPermission(t *testing.T, f fixture) {
 	runShell(t, f.a, "mkdir -m 700 closed; mkdir -p open/closed; ln -s closed/.. link")
 	for _, path := range []string{"/closed/..", "/closed/.", "/closed/../open"} {
 		require.ErrorIs(t, otherUser.open(f.a+path, unix.O_PATH), unix.EACCES, path)
+		require.ErrorIs(t, otherUser.open(f.a+path, unix.O_RDONLY), unix.EACCES, path)
+		readStatfs := func() error { return unix.Statfs(f.a+path, new(unix.Statfs_t)) }
+		require.ErrorIs(t, otherUser.run(readStatfs), unix.EACCES, path)
 		require.DirExists(t, f.a+path)
 	}
 	for _, path := range []string{"/closed", "/closed/", "/open/closed/../../closed"} {

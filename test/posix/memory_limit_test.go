@@ -73,8 +73,12 @@ func TestThousandsOfWaitingPageReadsDelayNoOtherFile(t *testing.T) {
 		_, err := os.ReadFile(f.a + "/cached")
 		return err
 	})
-	time.Sleep(5 * time.Second)
-	knownbug.ExpectIntermittentFailure(t, "stress-9", len(result) == 0, "the read of another file waits")
+	select {
+	case err := <-result:
+		result <- err
+	case <-time.After(5 * time.Second):
+	}
+	knownbug.ExpectFailure(t, "stress-9", len(result) == 0, "the read of another file waits")
 	resumeStorage()
 	require.NoError(t, <-result)
 }

@@ -55,9 +55,8 @@ func testOverlayReadsALockedFileBesideAReader(t *testing.T, f fixture) {
 
 func testOverlayReadsALockedFileBesideADirectReader(t *testing.T, f fixture) {
 	runShell(t, f.b, `echo lower > file; flock file true`)
-	output := runInMountNamespace(t, t.TempDir(), mountOverlayScript+`
-		exec 3< merged/file 4< "$1/file"; cat merged/file 2>&1 || true`, f.a)
-	expectOutcome(t, "programs-11", "lower\n", "cat: merged/file: Stale file handle\n", output)
+	require.Equal(t, "lower\n", runInMountNamespace(t, t.TempDir(), mountOverlayScript+`
+		exec 3< merged/file 4< "$1/file"; cat merged/file`, f.a))
 }
 
 func testStatOfALockedFileKeepsTheDescriptorPath(t *testing.T, f fixture) {
@@ -95,10 +94,12 @@ func testMoveOntoItselfThroughTwoMounts(t *testing.T, f fixture) {
 }
 
 func testLibraryMoveOntoItselfThroughTwoMounts(t *testing.T, f fixture) {
-	output := runShell(t, f.a, `
+	require.Equal(t, "saved\n", runShell(t, f.a, `
 		echo saved > file
-		python3 -c 'import shutil, sys; shutil.move("file", sys.argv[1])' "$1/file" || true; ls`, f.b)
-	expectOutcome(t, "move-through-two-mounts", "file\n", "", output)
+		if python3 -c "import shutil; shutil.move('file', '$1/file')"; then exit 1; fi
+		cp "$(command -v mv)" "$2/renamed-program"
+		if "$2/renamed-program" file "$1" || cp --remove-destination file "$1"; then exit 1; fi
+		cat file; rm file`, f.b, t.TempDir()))
 }
 
 func testMoveBetweenTwoMountsReplacesOtherEntries(t *testing.T, f fixture) {

@@ -120,10 +120,15 @@ func runRequest(ctx context.Context, call mountcall.Context, encodedRequest []by
 			Revision: r.Revision, At: r.At, Since: r.Since,
 			Destination: string(r.Destination), Merge: r.Merge, DryRun: r.DryRun,
 		}
+		restoreCtx, abort := context.WithCancelCause(ctx)
+		defer abort(nil)
 		if r.ReportsPaths {
-			options.ReportPath = func(path string) { result.ReportedPaths = append(result.ReportedPaths, path) }
+			options.ReportPath = collectPaths(&result.ReportedPaths, abort)
 		}
-		result.Copy, err = cluster.Restore(ctx, path, options)
+		result.Copy, err = cluster.Restore(restoreCtx, path, options)
+		if cause := context.Cause(restoreCtx); cause != nil {
+			err = cause
+		}
 	case operationClone:
 		result.Copy, err = cluster.Clone(ctx, path, string(r.Destination))
 	case operationDiskUsage:

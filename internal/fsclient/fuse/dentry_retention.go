@@ -26,10 +26,14 @@ func (fs *fileSystem) hasMounts(at dentryKey) bool {
 		func(mountPoint string) bool { return mountpoint.IsWithin(mountPoint, path) })
 }
 
+func (fs *fileSystem) listWorkingDirectories() map[uint64]bool {
+	device, _ := fs.getDevice() // After an error, no directory has this device number.
+	return procfs.ListWorkingDirectories(device)
+}
+
 // hasWorkingDirectory reports whether a visible process works in or below directory.
 func (fs *fileSystem) hasWorkingDirectory(directory *kernelNode) bool {
-	device, _ := fs.getDevice() // After an error, no directory has this device number.
-	for number := range procfs.ListWorkingDirectories(device) {
+	for number := range fs.listWorkingDirectories() {
 		for _, n := range fs.listNodes(ids.Inode(number)) {
 			if slices.Contains(n.listAncestry(), directory) {
 				return true
@@ -53,13 +57,14 @@ func (fs *fileSystem) keepDentry(
 		return fs.deferError(header, call, directory, status, out)
 	}
 	// A mount that cannot see its caller cannot see the mounts of other jobs either.
-	if header.Pid != 0 && !fs.hasMounts(at) && !fs.moves.findMove(at).mayFollow(header.Unique) {
+	if header.Pid != 0 && !fs.hasMounts(at) && !fs.moves.findMove(at).mayFollow(header.Unique) &&
+		(directory == nil || !fs.listWorkingDirectories()[uint64(directory.inode.number)]) {
 		return status
 	}
 	if fs.getDeferredError(header) == fuse.Status(syscall.ESTALE) {
 		return fuse.EINTR // A parent has just moved, so the caller's next walk takes another way.
 	}
-	fs.options.Logger.Warn("a lookup fails with ENOMEM, because its own error would detach the mounts at its path",
+	fs.options.Logger.Warn("a lookup fails with ENOMEM, because its own error would detach mounts or break getcwd",
 		"path", at.getPath(), "error", syscall.Errno(status), "pid", header.Pid)
 	return fuse.Status(syscall.ENOMEM)
 }

@@ -121,6 +121,10 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 		d.sendReply(header, encodeReplyHeader(nil, header, status, 0)) // Lookup may have to defer it again.
 		return
 	}
+	if header.Opcode == opcodeSyncFS {
+		d.sendReply(header, encodeReplyHeader(nil, header, d.fs.syncFileSystem(header), 0))
+		return
+	}
 	isRead := header.Opcode == requestloop.OpcodeRead && protocol == d.protocol
 	if isRead {
 		d.activeReads.add(header.Unique, true)

@@ -2,7 +2,7 @@ package fuse
 
 import (
 	"context"
-	"strings"
+	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -22,20 +22,16 @@ func (fs *fileSystem) checkSearchBeforeDot(
 	if fs.checkAccess(header, attributes, namespacepb.AccessExecute) == nil {
 		return nil
 	}
-	call := systemcall.Wait(int(header.Pid))
-	names := strings.Split(call.ReadSinglePath(), "/")
-	for index, name := range names {
-		if index == 0 || !isDotComponent(name) || names[index-1] != at.name ||
-			!at.hasPath(fs.options.Path, call.MakePrefixAbsolute(strings.Join(names[:index], "/"))) {
-			continue
-		}
-		state, err := fs.client.Meta.GetDirectoryPermissions(ctx, ids.Inode(attributes.Inode))
-		if err != nil {
-			return err
-		}
-		return fs.checkAccess(header, state.Attributes, namespacepb.AccessExecute)
+	isOwnPath := func(prefix string) bool { return at.hasPath(fs.options.Path, prefix) }
+	hasDot := func(walk systemcall.Walk) bool {
+		return slices.ContainsFunc(walk.ListPrefixesBeforeDot(at.name), isOwnPath)
 	}
-	return nil
+	if !slices.ContainsFunc(systemcall.Wait(int(header.Pid)).ReadWalks(), hasDot) {
+		return nil
+	}
+	state, err := fs.client.Meta.GetDirectoryPermissions(ctx, ids.Inode(attributes.Inode))
+	if err != nil {
+		return err
+	}
+	return fs.checkAccess(header, state.Attributes, namespacepb.AccessExecute)
 }
-
-func isDotComponent(name string) bool { return name == "." || name == ".." }

@@ -113,6 +113,9 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 	if err := fs.checkSelfMove(ctx, header, dentryKey{parent, name}); err != nil {
 		return fs.toStatus(err)
 	}
+	if err := fs.checkSelfCopy(ctx, ctx.thread, dentryKey{parent, name}, previous); err != nil {
+		return fs.toStatus(err)
+	}
 	prepareRemoval := fs.files.PrepareJournalUnlink
 	if isDirectory {
 		prepareRemoval = fs.files.PrepareDotUnlock

@@ -165,7 +165,12 @@ func (fs *fileSystem) replyWithEntry(
 	} else {
 		n = fs.selectSpecialNode(i, call, needsIsolatedNode, tracked.earlierNode)
 	}
-	n.lookupDirectory = at.parent.inode.number
+	n.lookupDirectory, n.lastEntry = at.parent.inode.number, at
+	if flags, isOpen := call.GetOpenFlags(); isOpen {
+		if tracked.openedState = state; openfile.IsWritable(flags) {
+			tracked.openedState = metaclient.State{}
+		}
+	}
 	tracked.lookupNode, tracked.lookupPosition, tracked.lookupTime, tracked.lookupCall = n.id, at, time.Now(), call
 	tracked.sambaStat = sambaStat{}
 	fs.threads.set(thread, tracked)
@@ -189,14 +194,13 @@ func (fs *fileSystem) selectViewForCall(
 	if kind != openfile.AnchorView && dentryNode != nil && dentryNode.view.CanServeNewReader() {
 		kind = openfile.SharedView
 	}
-	// An overlay never writes its lower file, so no open through it needs a node of its own.
-	if kind != openfile.SharedView && fs.opensThroughOverlay(thread, call, at) {
+	if kind != openfile.SharedView && at.isInOverlayLayer() {
 		kind = openfile.SharedView
 	}
 	kind = cmp.Or(tracked.request, kind)
 	request := openfile.ViewRequest{Kind: kind, Thread: thread, IsOpen: isOpen, AcceptsReservedView: func() bool {
 		mayAddReader := isOpen || call == systemcall.Call{} || call.MayPrepareMount()
-		return !mayAddReader || fs.opensThroughOverlay(thread, call, at)
+		return !mayAddReader || at.isInOverlayLayer()
 	}}
 	if view, err = fs.selectView(ctx, at, state, request); err != nil || kind != openfile.SharedView {
 		return view, kind, err

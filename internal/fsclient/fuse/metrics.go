@@ -15,7 +15,7 @@ var requestNames = [...]string{
 	15: "read", 16: "write", 17: "statfs", 18: "release", 20: "fsync", 21: "setxattr",
 	22: "getxattr", 23: "listxattr", 24: "removexattr", 25: "flush", 27: "opendir",
 	28: "readdir", 29: "releasedir", 31: "getlk", 32: "setlk", 33: "setlkw", 34: "access",
-	35: "create", 43: "fallocate", 45: "rename", 46: "lseek", 47: "copy_file_range",
+	35: "create", 43: "fallocate", 45: "rename", 46: "lseek", 47: "copy_file_range", 50: "syncfs",
 }
 
 type metrics struct {

@@ -1,26 +1,13 @@
 package fuse
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
-	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
-)
-
-const (
-	// maxNodeCount is the number of nodes above which the mount asks the kernel
-	// to forget the oldest quarter. The kernel alone would keep them until the
-	// machine's memory is full.
-	maxNodeCount   = 200_000
-	pruneBatchSize = 1024
 )
 
 // nodeID identifies a kernel inode.
@@ -46,6 +33,7 @@ type kernelNode struct {
 	entry     entrycache.Entry
 	// hasSubdirectory is set once ".." can lead to the node.
 	hasSubdirectory atomic.Bool
+	isOverlayLayer  atomic.Bool
 
 	// isPrivate is set for a special file or a symbolic link if LOOKUP must not return the node again.
 	isPrivate bool
@@ -53,6 +41,8 @@ type kernelNode struct {
 	mayBeBound bool
 	// lookupDirectory is where the last LOOKUP found the node, unless that is a directory. It is 0 before the first.
 	lookupDirectory ids.Inode
+	// lastEntry is where the kernel last received the node, unless that is a directory.
+	lastEntry dentryKey
 
 	// watch is nil unless the node may have an inotify watch.
 	watch *fileWatch
@@ -129,43 +119,5 @@ func (fs *fileSystem) removeIfUnused(n *kernelNode) {
 		i.isRemoved = true
 		fs.inodes.remove(i.number)
 		i.file.Release()
-	}
-}
-
-// chooseMaxNodeCount lowers maxNodeCount so that the nodes and the states of their files take an eighth of budget.
-func chooseMaxNodeCount(budget memorybudget.Budget) int {
-	const nodeBytes = 3 << 10
-	return int(min(int64(budget)/8/nodeBytes, maxNodeCount))
-}
-
-// pruneNodes asks the kernel to forget the least recently used nodes, those with many
-// cached pages last. Kernels before protocol 7.45 cannot, and forget nodes
-// only under memory pressure.
-func (fs *fileSystem) pruneNodes() {
-	budget, _ := memorybudget.ReadBudget() // WatchBudget logs the error.
-	maxCount := chooseMaxNodeCount(budget)
-	if fs.nodes.size.Load() <= int64(maxCount) || !fs.kernel.KernelSettings().SupportsNotify(fuse.NOTIFY_PRUNE) {
-		return
-	}
-	type candidate struct {
-		id   nodeID
-		rank time.Duration
-	}
-	var candidates []candidate
-	now := time.Now()
-	for id, n := range fs.nodes.All {
-		n.inode.mu.Lock()
-		candidates = append(candidates, candidate{id, n.pages.getPruningRank(now.Sub(n.replyTime))})
-		n.inode.mu.Unlock()
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
-	for batch := range slices.Chunk(candidates[:max(0, len(candidates)-maxCount*3/4)], pruneBatchSize) {
-		nodeIDs := make([]uint64, len(batch))
-		for index, c := range batch {
-			nodeIDs[index] = uint64(c.id)
-		}
-		if !fs.kernel.PruneNotify(nodeIDs).Ok() {
-			return
-		}
 	}
 }

@@ -17,6 +17,8 @@ type replyHistory struct {
 	replyThread threadID
 	replyTime   time.Time
 	replyCtime  int64
+	// hasNewCtime is set if replyCtime differs from that of the reply before.
+	hasNewCtime bool
 	// isContended is set if another thread may not have processed a reply since the last invalidation.
 	isContended bool
 	// hasOutdatedReply is set if such a reply may have another ctime than replyCtime.
@@ -27,9 +29,12 @@ type replyHistory struct {
 func (h *replyHistory) recordReply(thread threadID, attributes *namespacepb.Attributes, now time.Time) {
 	if !h.replyTime.IsZero() {
 		// Threads outside the mount's PID namespace all have the id 0.
-		h.isContended = h.isContended || thread == 0 || h.replyThread != 0 && h.replyThread != thread
+		isConcurrent := thread == 0 || h.replyThread != 0 && h.replyThread != thread
+		// Until the other thread has stored its new ctime, the kernel has the older one, and may discard this reply.
+		h.hasOutdatedReply = h.hasOutdatedReply || isConcurrent && !h.isContended && h.hasNewCtime
+		h.isContended, h.hasNewCtime = h.isContended || isConcurrent, attributes.CtimeNs != h.replyCtime
+		h.hasOutdatedReply = h.hasOutdatedReply || h.isContended && h.hasNewCtime
 	}
-	h.hasOutdatedReply = h.hasOutdatedReply || h.isContended && attributes.CtimeNs != h.replyCtime
 	h.replyThread, h.replyTime, h.replyCtime = thread, now, attributes.CtimeNs
 }
 

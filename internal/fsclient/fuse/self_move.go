@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -27,14 +28,19 @@ import (
 // selfMoveCheckTimeout bounds the wait for another mount, which may need a directory that the caller has locked.
 const selfMoveCheckTimeout = 5 * time.Second
 
-// checkSelfMove returns EBUSY if the caller is mv, and one of its arguments names the entry at through another mount.
+// checkSelfMove returns EBUSY if one of the caller's arguments names the entry at through another mount.
 func (fs *fileSystem) checkSelfMove(ctx context.Context, header *fuse.InHeader, at dentryKey) error {
 	thread := threadID(header.Pid)
-	if procfs.ReadCommandName(thread) != "mv" {
+	arguments := fs.findArgumentsWithName(thread, at.name)
+	if len(arguments) == 0 {
+		return nil
+	}
+	mountPoints := fs.threads.get(thread).commandLine.readMountPoints()
+	if len(mountPoints) < 2 {
 		return nil
 	}
 	result, caller := make(chan []unix.Stat_t, 1), fs.getCaller(header)
-	go func() { result <- fs.statArgumentsInOtherMounts(thread, caller, at) }()
+	go func() { result <- fs.statArgumentsInOtherMounts(thread, caller, at, arguments, mountPoints) }()
 	select {
 	case statuses := <-result:
 		for _, status := range statuses {
@@ -45,7 +51,7 @@ func (fs *fileSystem) checkSelfMove(ctx context.Context, header *fuse.InHeader, 
 			// The times distinguish the inodes of different clusters. A read keeps the ctime, and a write the atime.
 			if ids.Inode(status.Ino) == state.GetInode() &&
 				(status.Atim.Nano() == state.Attributes.AtimeNs || status.Ctim.Nano() == state.Attributes.CtimeNs) {
-				fs.options.Logger.Warn("refused to delete the source of a move between two mounts", "inode", status.Ino)
+				fs.logSelfMove(at)
 				return syscall.EBUSY
 			}
 		}
@@ -54,21 +60,44 @@ func (fs *fileSystem) checkSelfMove(ctx context.Context, header *fuse.InHeader, 
 	return nil
 }
 
+// commandLine has the arguments of a thread by their last components. A long series of removals reads it rarely.
+type commandLine struct {
+	readTime        time.Time
+	argumentsByName map[string][]string
+	readMountPoints func() map[uint64][]string
+}
+
+// findArgumentsWithName returns the arguments of thread whose last component is name.
+func (fs *fileSystem) findArgumentsWithName(thread threadID, name string) []string {
+	// A short command line is always read again, because the thread may have called execve.
+	const maxAge, minCachedNameCount = time.Second, 64
+	tracked := fs.threads.get(thread)
+	line := tracked.commandLine
+	if line == nil || len(line.argumentsByName) < minCachedNameCount || time.Since(line.readTime) > maxAge {
+		line = &commandLine{readTime: time.Now(), argumentsByName: make(map[string][]string)}
+		for _, argument := range procfs.ReadArguments(thread) {
+			line.argumentsByName[path.Base(argument)] = append(line.argumentsByName[path.Base(argument)], argument)
+		}
+		line.readMountPoints = sync.OnceValue(func() map[uint64][]string {
+			return procfs.ListMountPointsByDevice(thread, "fuse."+fileSystemName)
+		})
+		tracked.commandLine = line
+		fs.threads.set(thread, tracked)
+	}
+	return line.argumentsByName[name]
+}
+
 // statArgumentsInOtherMounts describes the arguments of thread that have the name and
 // the parent's inode number of at, in another Vulcan mount.
 func (fs *fileSystem) statArgumentsInOtherMounts(
-	thread threadID, caller *namespacepb.Caller, at dentryKey,
+	thread threadID, caller *namespacepb.Caller, at dentryKey, arguments []string, mountPoints map[uint64][]string,
 ) (statuses []unix.Stat_t) {
 	ownDevice, err := fs.getDevice()
-	mountPoints := procfs.ListMountPointsByDevice(thread, "fuse."+fileSystemName)
-	if err != nil || len(mountPoints) < 2 {
+	if err != nil {
 		return nil
 	}
-	for _, argument := range procfs.ReadArguments(thread) {
+	for _, argument := range arguments {
 		directory, name := path.Split(strings.TrimRight(argument, "/"))
-		if name != at.name {
-			continue
-		}
 		start := fmt.Sprintf("/proc/%d/cwd", thread)
 		if path.IsAbs(directory) {
 			start = fmt.Sprintf("/proc/%d/root", thread)

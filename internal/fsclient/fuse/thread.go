@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -66,6 +67,10 @@ type threadState struct {
 	contestedEntry dentryKey
 	// sambaStat is the first fstat by a thread of Samba since its last LOOKUP of a file.
 	sambaStat sambaStat
+	// openedState is that of the file that the thread last opened by name, if it did so only for reading.
+	openedState metaclient.State
+	// commandLine is nil before the thread's first removal.
+	commandLine *commandLine
 	// caller caches the supplementary groups that were read at callerTime. A thread can change
 	// them between any two requests, so it is valid only for the one with the id callerRequest.
 	caller        *namespacepb.Caller

@@ -34,11 +34,6 @@ func (f *File) findReservedViewLocked() *View {
 	return nil
 }
 
-// MayReserveViews reports whether an open with these flags can find its view reserved for locks.
-func (f *File) MayReserveViews(flags int) bool {
-	return evaluate(f, f.expectsLocksLocked) || f.mayBeSQLiteReader(flags)
-}
-
 // mayBeSQLiteReader reports whether the size and the open's flags fit SQLite, which sets O_NOFOLLOW since 3.31.
 func (f *File) mayBeSQLiteReader(flags int) bool {
 	size := toVersion(f.GetState()).Size
@@ -50,7 +45,7 @@ func (f *File) mayBeSQLiteReader(flags int) bool {
 // The locks of a connection through an overlay never reach the mount.
 func (f *File) detectSQLiteReader(ctx context.Context, request OpenRequest) {
 	if f.mayBeSQLiteReader(request.Flags) && !evaluate(f, f.expectsLocksLocked) &&
-		(request.IsOnOverlay == nil || !request.IsOnOverlay()) && f.hasSQLiteHeader(ctx) {
+		!request.AcceptsReservedView && f.hasSQLiteHeader(ctx) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.hasLockUsers = true

@@ -82,45 +82,6 @@ func readMounts(thread ThreadID) []*mountinfo.Info {
 	return mounts
 }
 
-// findOverlay returns the mount of visiblePath in the namespace of thread, or nil if that is not an overlay.
-func findOverlay(thread ThreadID, visiblePath string) *mountinfo.Info {
-	var top *mountinfo.Info
-	for _, mount := range readMounts(thread) {
-		if strings.HasPrefix(visiblePath+"/", strings.TrimSuffix(mount.Mountpoint, "/")+"/") &&
-			(top == nil || len(mount.Mountpoint) >= len(top.Mountpoint)) {
-			top = mount
-		}
-	}
-	if top == nil || top.FSType != "overlay" {
-		return nil
-	}
-	return top
-}
-
-// IsOnOverlay reports whether visiblePath is absolute and, in the namespace of thread, on an overlay.
-func IsOnOverlay(thread ThreadID, visiblePath string) bool {
-	return IsAvailable() && path.IsAbs(visiblePath) && findOverlay(thread, path.Clean(visiblePath)) != nil
-}
-
-// IsOverlayPathOf reports whether visiblePath, in the namespace of thread, is on an overlay whose options map it
-// to lowerPath in a lower layer. Both are absolute and clean.
-func IsOverlayPathOf(thread ThreadID, visiblePath, lowerPath string) bool {
-	if !IsAvailable() || visiblePath == lowerPath {
-		return false
-	}
-	top := findOverlay(thread, visiblePath)
-	if top == nil {
-		return false
-	}
-	isLayer := func(layer string) bool {
-		return path.Join(layer, strings.TrimPrefix(visiblePath, top.Mountpoint)) == lowerPath
-	}
-	return slices.ContainsFunc(strings.Split(top.VFSOptions, ","), func(option string) bool {
-		key, layers, _ := strings.Cut(option, "=")
-		return strings.HasPrefix(key, "lowerdir") && slices.ContainsFunc(strings.Split(layers, ":"), isLayer)
-	})
-}
-
 // FindCoverage returns the known mounts on filePath, which is absolute within the file system
 // with the given device number. readStart describes the caller's path walk.
 func (n MountNamespace) FindCoverage(device uint64, filePath string, readStart func() WalkStart) Coverage {

@@ -107,10 +107,13 @@ func (m *Mount) RemoveCoveredMount() {
 // AbortConnection fails all present and future requests, if the mount has a watchdog.
 func (m *Mount) AbortConnection() { _, _ = m.abortFile.WriteString("1") }
 
-// CheckSupport returns an error that says what to install if this process
+// CheckSupport returns an error that says what to install or change if this process
 // cannot mount a FUSE file system.
 func CheckSupport() error {
-	return checkSupport(fuseDevice, os.Geteuid() == 0)
+	if err := checkSupport(fuseDevice, os.Geteuid() == 0); err != nil {
+		return err
+	}
+	return checkRequestTimeouts(fuseSysctlDirectory)
 }
 
 func checkSupport(device string, isRoot bool) error {

@@ -1,8 +1,10 @@
 package systemcall
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -68,6 +70,21 @@ func (w Walk) ReadStart() procfs.WalkStart {
 	return procfs.ReadWalkStart(w.startLink, w.Path)
 }
 
+// ListPrefixesBeforeDot returns each absolute prefix of the path that ends with name and precedes "." or "..".
+func (w Walk) ListPrefixesBeforeDot(name string) (prefixes []string) {
+	names := strings.FieldsFunc(w.Path, func(r rune) bool { return r == '/' })
+	for index := 1; index < len(names); index++ {
+		if names[index-1] == name && (names[index] == "." || names[index] == "..") {
+			start := "/"
+			if !filepath.IsAbs(w.Path) {
+				start, _ = os.Readlink(w.startLink) // After an error, the prefix matches no absolute path.
+			}
+			prefixes = append(prefixes, filepath.Join(start, filepath.Join(names[:index]...)))
+		}
+	}
+	return prefixes
+}
+
 // ReadWalks returns the paths of the call, or nil if those are unknown.
 func (c Call) ReadWalks() (walks []Walk) {
 	signature := walkSignatures[c.number]
@@ -106,10 +123,11 @@ func (c Call) getWalkEnd() walkEnd {
 	}
 }
 
-// MayEndAtDirectory reports whether the kernel may refuse the call by itself, as with EEXIST or EISDIR, once it has
-// found that name is a directory.
+// MayEndAtDirectory reports whether the kernel may send no request for name once it has found a directory there,
+// because it refuses the call, as with EEXIST or EISDIR, or leaves that directory through "..".
 func (c Call) MayEndAtDirectory(name string) bool {
-	return c.getWalkEnd() != sendsRequest && c.hasLastComponent(name)
+	return c.getWalkEnd() != sendsRequest && c.hasLastComponent(name) ||
+		slices.ContainsFunc(c.ReadWalks(), func(walk Walk) bool { return len(walk.ListPrefixesBeforeDot(name)) > 0 })
 }
 
 // MayLockParentOf reports whether the call may hold the lock of a directory while it looks up name there.
@@ -126,3 +144,6 @@ func (c Call) HasSameRegisters(other Call) bool {
 	other.path = c.path
 	return c == other
 }
+
+// CreatesMount reports whether the call may create a superblock.
+func (c Call) CreatesMount() bool { return c.number == unix.SYS_MOUNT || c.number == unix.SYS_FSCONFIG }

@@ -23,6 +23,15 @@ var (
 
 const nameHashBytes = 4
 
+// GetReportedLinkCount returns st_nlink. It is 1, which means unknown, for a split directory, because no read sees
+// all its partitions at one instant.
+func (attributes *Attributes) GetReportedLinkCount() uint32 {
+	if attributes.IsSplit() {
+		return min(attributes.LinkCount, 1)
+	}
+	return attributes.GetLinkCount()
+}
+
 // IsSplit reports whether the inode is a directory with partitions. Its link count,
 // mtime and ctime then cover only the entries that it stores itself.
 func (attributes *Attributes) IsSplit() bool {
