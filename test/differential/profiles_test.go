@@ -13,6 +13,7 @@ var profiles = map[string]func(generator) program{
 	"TemporaryFile":   generator.generateTemporaryFile,
 	"SharedMappings":  generator.generateSharedMappings,
 	"DisjointWriters": generator.generateDisjointWriters,
+	"ParallelWriters": generator.generateParallelWriters,
 	"LockedRanges":    generator.generateLockedRanges,
 	"LockingReaders":  generator.generateLockingReaders,
 	"FollowedAppends": generator.generateFollowedAppends,
@@ -161,6 +162,28 @@ func (g generator) generateDisjointWriters() program {
 			return newStep(chooseOne(g, call{Name: "fsync", Slot: slot}, openWriter(slot)))
 		}
 		return newStep(drawStripeWrite(slot))
+	})
+}
+
+// generateParallelWriters lets writers on both mounts fill distinct holes of a new, short or sparse file without locks.
+func (g generator) generateParallelWriters() program {
+	openWriter := func(slot int) call {
+		return call{Name: "open", Slot: slot, Mount: slot % 2, Flags: g.drawWritableMode() | unix.O_CREAT}
+	}
+	headerLength, stripeLength, stripes := g.drawOffset(), 1+g.Int64N(g.extent/4), g.Perm(stepCount)
+	setup := []call{{Name: "write-file", Length: headerLength}}[g.IntN(2):]
+	for slot := range slotCount {
+		setup = append(setup, openWriter(slot))
+	}
+	return newProgram(setup, func() step {
+		slot := g.IntN(slotCount)
+		if g.drawBoolean(40) {
+			setFinalSize := call{Name: "ftruncate", Slot: slot, Offset: headerLength + stepCount*stripeLength}
+			return newStep(chooseOne(g, call{Name: "fsync", Slot: slot}, openWriter(slot), setFinalSize))
+		}
+		offset := headerLength + int64(stripes[0])*stripeLength
+		stripes = stripes[1:]
+		return newStep(g.drawCallWithin("pwrite", slot, offset, stripeLength))
 	})
 }
 

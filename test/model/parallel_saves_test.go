@@ -52,7 +52,8 @@ func (h *handle) isFill() bool {
 	coversData := func(changed edit) bool {
 		return hasData(sliceBytes(h.node.contents, changed.start, changed.end-changed.start))
 	}
-	return !h.hasEmptiedFile && !h.hasOverwrittenFile() && h.unsaved.keptSize == h.unsaved.baseSize &&
+	keepsBytes := h.unsaved.keptSize >= min(h.unsaved.baseSize, len(h.node.contents))
+	return !h.hasEmptiedFile && !h.hasOverwrittenFile() && keepsBytes &&
 		!slices.ContainsFunc(h.listChangedRanges(), coversData)
 }
 
