@@ -64,9 +64,7 @@ func testSaveKeepsSetuidOfALaterRemoteChmod(t *testing.T, f fixture) {
 		_, err := file.WriteString("other")
 		return errors.Join(err, unix.Chmod(b, 0o4755), file.Close())
 	}))
-	mode := statPath(t, b).Mode
-	require.EqualValues(t, 0o755, mode&0o3777)
-	knownbug.ExpectIntermittentFailure(t, "quota-9", mode&unix.S_ISUID == 0, "the save removes the setuid bit")
+	require.EqualValues(t, 0o4755, statPath(t, b).Mode&0o7777)
 }
 
 func testStickyDirectoryProtectsUnmappedFiles(t *testing.T, f fixture) {

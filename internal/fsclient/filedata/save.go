@@ -31,7 +31,8 @@ type SaveOptions struct {
 	Caller *namespacepb.Caller
 	// ChangeTime, if not 0, is the ctime of the new version.
 	ChangeTime int64
-	// IsMtimeTentative is the field of that name in namespacepb.Commit.
+	// LastWriteNs and IsMtimeTentative are the fields of those names in namespacepb.Commit.
+	LastWriteNs      int64
 	IsMtimeTentative bool
 	// LockedRanges, if not nil, are exclusively locked and cover every change. The shard
 	// then merges the changes with those of other such saves.
@@ -363,7 +364,7 @@ func (p *commitPlan) sendCommit(
 	store := p.base.store
 	commit.Inode, commit.HoldId = uint64(p.base.Inode), p.base.protection.holdID
 	commit.ReservationId = p.reservationID
-	if !p.isAppend && p.options.DescribesWriter {
+	if !p.isAppend {
 		commit.Save = p.save
 	}
 	if p.isHistoryOnly && !commit.Draft {
@@ -371,7 +372,7 @@ func (p *commitPlan) sendCommit(
 	}
 	if !commit.Draft {
 		commit.Changes, commit.CtimeNs = p.options.Changes, p.options.ChangeTime
-		commit.IsMtimeTentative = p.options.IsMtimeTentative
+		commit.IsMtimeTentative, commit.LastWriteNs = p.options.IsMtimeTentative, p.options.LastWriteNs
 	}
 	for restampCount := 0; ; restampCount++ {
 		encode()

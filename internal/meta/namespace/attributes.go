@@ -59,6 +59,7 @@ func (e *execution) applyChanges(inode *shardpb.InodeRecord, changes *namespacep
 	if (changes.AtimeNs != nil || changes.AtimeNow) && e.isAtLeast(version.Format5) {
 		inode.Attributes.AtimeSetNs = inode.Attributes.CtimeNs
 	}
+	e.recordSetIDTime(inode, changes)
 	if changes.RemovesSetId && e.isAtLeast(version.Format3) {
 		e.removeSetIDAfterWrite(inode.Attributes)
 	}

@@ -17,9 +17,10 @@ import (
 // newest version, that version has all data of the base and of those fills. So a save that covers none of its data
 // is a fill too, and disjoint from them. The decision reads no version in between, which history may have dropped.
 
-// getSave returns Commit.save, which has no effect before Format5.
+// getSave returns Commit.save, which has no effect before Format5, or on a version that is not published.
 func (e *execution) getSave(commit *namespacepb.Commit) *namespacepb.Save {
-	if commit.Mode != namespacepb.CommitMode_COMMIT_MODE_REPLACE || !e.isAtLeast(version.Format5) {
+	if commit.Mode != namespacepb.CommitMode_COMMIT_MODE_REPLACE || !e.isAtLeast(version.Format5) ||
+		e.isHistoryOnly(commit) {
 		return nil
 	}
 	return commit.Save
