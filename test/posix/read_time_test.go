@@ -51,7 +51,6 @@ func requireReadsAdvanceMtime(t *testing.T, f fixture) {
 		return readWholeFile(t, openFile(t, f.a+"/"+name, os.O_RDWR))
 	}))
 
-	// A client does not report a read to a shard that is busy.
 	running, fileCount := connectClient(), 0
 	defer running.Close()
 	for reader, readFile := range map[string]func(string) string{
@@ -67,9 +66,7 @@ func requireReadsAdvanceMtime(t *testing.T, f fixture) {
 			return readWithClient(exiting, name)
 		},
 	} {
-		waitUntil(t, "a read by "+reader+" advances the mtime", func() bool {
-			fileCount++
-			return isMtimeAdvanced(strconv.Itoa(fileCount), readFile)
-		})
+		fileCount++
+		require.True(t, isMtimeAdvanced(strconv.Itoa(fileCount), readFile), "a read by %s", reader)
 	}
 }

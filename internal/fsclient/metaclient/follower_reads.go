@@ -8,12 +8,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
-
-// busyHintDuration is how long reads go to all replicas after a leader's hint.
-const busyHintDuration = 5 * time.Second
 
 // slowReadLatency is the latency from which a shard with many clients counts as busy without a hint.
 const slowReadLatency = 200 * time.Millisecond
@@ -21,14 +19,14 @@ const slowReadLatency = 200 * time.Millisecond
 // leaderRetryPeriod is the number of lookups of a name without a lease, of which one must go to a busy leader.
 const leaderRetryPeriod = 8
 
-// hintedShards remembers the shards that a hint has named within busyHintDuration.
+// hintedShards remembers the shards that a hint has named within leasepb.BusyHintDuration.
 type hintedShards struct {
 	// deadlines maps an ids.GroupID to a time.Time.
 	deadlines sync.Map
 }
 
 func (s *hintedShards) add(group ids.GroupID) {
-	s.deadlines.Store(group, time.Now().Add(busyHintDuration))
+	s.deadlines.Store(group, time.Now().Add(leasepb.BusyHintDuration))
 }
 
 func (s *hintedShards) contains(group ids.GroupID) bool {

@@ -2,16 +2,20 @@ package metaclient
 
 import (
 	"context"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
+// readLeaseMargin is the remaining time at which a read extends its lease, so that the lease lasts until the next one.
+const readLeaseMargin = 500 * time.Millisecond
+
 // ReportUnleasedRead tells the leader that this client reads inode now, unless a lease lets the leader ask,
 // or the shard is busy. The call runs in the background, and like a lease extension it is not repeated.
 func (c *Client) ReportUnleasedRead(inode ids.Inode) {
-	if c.leases.RetainReaderLease(inode, 0) || c.isShardBusy(inode) {
+	if c.leases.RetainReaderLease(inode, readLeaseMargin) || c.isShardBusy(inode) {
 		return
 	}
 	callStart := c.leases.BeginCall(c.getShard(inode))

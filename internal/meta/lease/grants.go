@@ -30,6 +30,9 @@ func (l *Leader) Lookup(
 			o.addName(request.Lease, ids.Inode(request.Directory), request.Name)
 			o.addPopularSubtree(ids.Inode(request.Directory), l.options.PopularRequestCount)
 		})
+		if response.Lease == nil {
+			l.recordUnleasedRead(request.Lease, response.State.GetAttributes())
+		}
 	}
 	return response, err
 }
@@ -51,8 +54,8 @@ func (l *Leader) GetInode(
 			o.addInode(request.Lease, state.Attributes)
 		}
 	})
-	if update == nil && request.Lease.GetReadTimeNs() != 0 {
-		l.recordUnleasedRead(request.Lease, ids.Inode(request.Inode))
+	if update == nil {
+		l.recordUnleasedRead(request.Lease, state.Attributes)
 	}
 	if inode := ids.Inode(request.Inode); update != nil && request.Lease.ReadTimeNs != 0 {
 		// A commit between the first read and the grant has announced nothing to this holder.

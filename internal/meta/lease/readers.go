@@ -1,7 +1,9 @@
 package lease
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -17,6 +19,9 @@ import (
 //
 //   - Before a commit, to learn whether the previous version was read after the commit's last write.
 //   - After a commit has extended the file, to make those mounts give their kernels the new size.
+
+// anonymousHolder stands for the readers that name no holder.
+const anonymousHolder HolderID = math.MaxUint64
 
 // readTimes has the latest read of a file, and the latest by any other holder than that one's.
 type readTimes struct {
@@ -54,12 +59,28 @@ func (t *table) grantReaderKey(request *namespacepb.LeaseRequest, inode ids.Inod
 	}
 }
 
-// recordUnleasedRead keeps the read time of a client that gets no reader key for leasepb.ReadRetention.
-func (t *table) recordUnleasedRead(request *namespacepb.LeaseRequest, inode ids.Inode) {
+// RecordBusyHint notes that a client has been told that the leader is busy, and so reports no reads for a while.
+func (l *Leader) RecordBusyHint() {
+	const reportDelay = time.Second
+	l.unreportedReadsEnd.Store(int64(l.runtime.ReadMonotonicClock() + leasepb.BusyHintDuration + reportDelay))
+}
+
+// mayHaveUnreportedReads reports whether a client may have read any file since writeTime without the leader's knowledge.
+func (t *table) mayHaveUnreportedReads(writeTime time.Duration) bool {
+	end := time.Duration(t.unreportedReadsEnd.Load())
+	return t.duration == 0 || end != 0 && writeTime < end
+}
+
+// recordUnleasedRead counts a client that gets attributes without any lease as a reader, because no query reaches it.
+// attributes may be nil.
+func (t *table) recordUnleasedRead(request *namespacepb.LeaseRequest, attributes *namespacepb.Attributes) {
+	if t.duration == 0 || attributes == nil || attributes.GetType() != syscall.S_IFREG {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now, record := t.runtime.ReadMonotonicClock(), t.getRecordLocked(leasepb.MakeReaderKey(inode))
-	record.readTimes.recordRead(HolderID(request.Holder), request.ReadTimeNs)
+	now, record := t.runtime.ReadMonotonicClock(), t.getRecordLocked(leasepb.MakeReaderKey(ids.Inode(attributes.Inode)))
+	record.readTimes.recordRead(cmp.Or(HolderID(request.GetHolder()), anonymousHolder), t.runtime.Now())
 	record.readTimesExpiry = now + leasepb.ReadRetention
 	t.retireLocked(record, now)
 }
@@ -115,6 +136,9 @@ func (r *revocation) queryReaders(commit *namespacepb.Commit) {
 	defer t.mu.Unlock()
 	now, writeTime := t.runtime.ReadMonotonicClock(), t.toMonotonicTime(commit.Changes.GetMtimeNs())
 	r.readerRecord = r.blockKeyLocked(key)
+	if r.hasUnknownReader = t.mayHaveUnreportedReads(writeTime); r.hasUnknownReader {
+		return
+	}
 	isQueried := map[HolderID]bool{r.requester: true}
 	holders, lastUseTime := t.listPossibleReadersLocked(key.Inode)
 	for _, h := range holders {
@@ -128,7 +152,7 @@ func (r *revocation) queryReaders(commit *namespacepb.Commit) {
 			r.queries = append(r.queries, query)
 		}
 	}
-	r.hasRemovedReader = lastUseTime != 0 && lastUseTime > writeTime
+	r.hasUnknownReader = lastUseTime != 0 && lastUseTime > writeTime
 	r.awaited, r.awaitsReaders = append(r.awaited, r.queries...), len(r.queries) > 0
 }
 
@@ -146,7 +170,7 @@ func (l *Leader) settleModifyTime(r *revocation, command *shardpb.Command) *shar
 	}
 	isUnanswered := func(query recall) bool { return query.holder.getAcknowledgedSequence() < query.sequence }
 	l.mu.Lock()
-	mayBeRead := r.hasRemovedReader || r.readerRecord.readTimes.getLatestExcept(r.requester) > mtimeNs ||
+	mayBeRead := r.hasUnknownReader || r.readerRecord.readTimes.getLatestExcept(r.requester) > mtimeNs ||
 		slices.ContainsFunc(r.queries, isUnanswered) ||
 		len(r.queries) > 0 && time.Duration(l.runtime.Now()-mtimeNs) > leasepb.ReadRetention ||
 		l.toMonotonicTime(mtimeNs) < max(l.predecessorExpiry, l.inherited.expiry)

@@ -9,9 +9,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // readAttributes makes a GetInode call. request may be nil.
@@ -66,16 +66,13 @@ func TestRemovedHolderCountsAsReaderUntilItsRemoval(t *testing.T) {
 	}
 }
 
-func TestReportedReadDropsTentativeMtimeWithoutLeases(t *testing.T) {
+func TestTentativeMtimeIsDroppedWithoutLeases(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
 	f.cluster.Shards[0].LeaseDuration = 0
 	f.startTerm()
 	file := f.client.CreateFile(root, "file")
 	f.cluster.AdvanceClock(2 * lease.DefaultDuration)
-	readTimeNs := f.cluster.Now()
-	f.readAttributes(file, &namespacepb.LeaseRequest{Holder: 1, ReadTimeNs: readTimeNs})
-	require.False(t, f.commitTentatively(file, readTimeNs-1))
-	require.True(t, f.commitTentatively(file, readTimeNs+1))
+	require.False(t, f.commitTentatively(file, f.cluster.Now()))
 	f.cluster.AdvanceClock(time.Minute)
 	require.NoError(t, f.RunMaintenance(t.Context()))
 	require.Zero(t, f.CountRecords())
@@ -88,7 +85,21 @@ func TestReadWithoutLeaseDropsTentativeMtime(t *testing.T) {
 	writeTimeNs := f.cluster.Now()
 	f.cluster.AdvanceClock(time.Millisecond)
 	f.readAttributes(file, nil)
-	knownbug.ExpectFailure(t, "prompt-save-mtime", f.commitTentatively(file, writeTimeNs), "the mtime precedes a read")
+	require.False(t, f.commitTentatively(file, writeTimeNs))
+	f.cluster.AdvanceClock(time.Minute)
+	require.NoError(t, f.RunMaintenance(t.Context()))
+	require.Zero(t, f.CountRecords())
+}
+
+func TestTentativeMtimeIsDroppedAfterABusyHint(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	file := f.client.CreateFile(root, "file")
+	f.cluster.AdvanceClock(2 * lease.DefaultDuration)
+	f.RecordBusyHint()
+	f.cluster.AdvanceClock(leasepb.BusyHintDuration)
+	require.False(t, f.commitTentatively(file, f.cluster.Now()))
+	f.cluster.AdvanceClock(leasepb.BusyHintDuration)
+	require.True(t, f.commitTentatively(file, f.cluster.Now()))
 }
 
 // commitTentatively reports whether a commit has kept writeTimeNs as the mtime of file.

@@ -27,8 +27,8 @@ type revocation struct {
 	// readerRecord and queries are set by queryReaders.
 	readerRecord *keyRecord
 	queries      []recall
-	// hasRemovedReader is set if a possible reader since the last write can no longer be queried.
-	hasRemovedReader bool
+	// hasUnknownReader is set if a possible reader since the last write can no longer be queried.
+	hasUnknownReader bool
 }
 
 // isSuspended reports whether the requester stopped using a lease on key when its mutation began.

@@ -46,6 +46,8 @@ type table struct {
 	// medianRecallLatency is an estimate over all holders, or 0 before the first recall.
 	medianRecallLatency time.Duration
 	popular             popularKeys
+	// unreportedReadsEnd is the monotonic time until which clients may read files without leases or reports, or 0.
+	unreportedReadsEnd atomic.Int64
 	// removedHolderUseTime is the latest holder.lastUseTime.
 	removedHolderUseTime time.Duration
 }

@@ -33,5 +33,9 @@ func (l *leader) countRead() *namespacepb.ReadHints {
 		rate.isHigh.Store(start != nil && time.Since(*start) < busySampleTime)
 		rate.isBusy.Store(rate.isHigh.Load() && hasManyClients)
 	}
-	return &namespacepb.ReadHints{IsLeaderBusy: rate.isBusy.Load(), SharesConfirmations: rate.isHigh.Load()}
+	isBusy := rate.isBusy.Load()
+	if isBusy {
+		l.Leases.RecordBusyHint()
+	}
+	return &namespacepb.ReadHints{IsLeaderBusy: isBusy, SharesConfirmations: rate.isHigh.Load()}
 }

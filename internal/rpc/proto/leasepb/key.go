@@ -54,6 +54,9 @@ func MakeStableKey(inode ids.Inode) Key { return Key{Inode: inode, Kind: KindSta
 // MakeReaderKey returns a key of KindReader.
 func MakeReaderKey(inode ids.Inode) Key { return Key{Inode: inode, Kind: KindReader} }
 
+// BusyHintDuration is how long after a leader's hint a client reads from all replicas, and takes no reader leases.
+const BusyHintDuration = 5 * time.Second
+
 // ReadRetention is how long after closing a file a client reports its read at a recall of KindReader.
 const ReadRetention = 10 * time.Second
 
