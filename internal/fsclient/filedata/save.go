@@ -45,8 +45,6 @@ type SaveOptions struct {
 	// KnownID, if not nil, makes an append or a save of LockedRanges fail with ErrConflict if it cannot be combined
 	// with the versions after that one.
 	KnownID *uint64
-	// DescribesWriter states that the caller uses MarkRewriter and IsPresizing, so that the shard can judge conflicts.
-	DescribesWriter bool
 	// IsPresizing states that the writer has only set the size of a new file, which conflicts with no other save.
 	IsPresizing bool
 	// UnsavedTailBytes is the number of final bytes of an append that stay unsaved.

@@ -77,7 +77,7 @@ func (p *footprint) addWrite(start, end int64, sequence uint64) {
 // removeRange removes the bytes from start to end from the written ranges.
 func (p *footprint) removeRange(start, end int64) {
 	written := p.getWrittenRanges()
-	p.written = uniteRanges(written.Clip(0, start), written.Clip(end, appendOffset))
+	p.written = filedata.UniteRanges(written.Clip(0, start), written.Clip(end, appendOffset))
 }
 
 func (p *footprint) addWriteEnd(end int64, sequence uint64) {
@@ -133,31 +133,14 @@ func limitEntries[List ~[]Entry, Entry any](p *footprint, list List) List {
 func (p *footprint) getWrittenRanges() filedata.RangeSet {
 	if len(p.unsorted) > 0 {
 		slices.SortFunc(p.unsorted, func(a, b filedata.Range) int { return cmp.Compare(a.Start, b.Start) })
-		p.written, p.unsorted = limitEntries(p, uniteRanges(p.written, p.unsorted)), nil
+		p.written, p.unsorted = limitEntries(p, filedata.UniteRanges(p.written, p.unsorted)), nil
 	}
 	return p.written
 }
 
-// uniteRanges returns, in linear time, a new set with the bytes of two lists that are sorted by Start.
-func uniteRanges(first, second []filedata.Range) filedata.RangeSet {
-	union := make(filedata.RangeSet, 0, max(len(first), len(second))+1)
-	for len(first)+len(second) > 0 {
-		if len(first) == 0 || len(second) > 0 && second[0].Start < first[0].Start {
-			first, second = second, first
-		}
-		if last := len(union) - 1; last >= 0 && first[0].Start <= union[last].End {
-			union[last].End = max(union[last].End, first[0].End)
-		} else {
-			union = append(union, first[0])
-		}
-		first = first[1:]
-	}
-	return union
-}
-
 // uniteFootprints returns a footprint that conflicts with whatever a or b does.
 func uniteFootprints(a, b *footprint) *footprint {
-	written := uniteRanges(a.getWrittenRanges(), b.getWrittenRanges())
+	written := filedata.UniteRanges(a.getWrittenRanges(), b.getWrittenRanges())
 	union := &footprint{hasAppend: a.hasAppend || b.hasAppend, isIncomplete: a.isIncomplete || b.isIncomplete}
 	union.hasNoResize, union.updateEnd = a.hasNoResize && b.hasNoResize, max(a.updateEnd, b.updateEnd)
 	union.written = limitEntries(union, written)

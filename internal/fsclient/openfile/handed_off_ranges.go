@@ -35,7 +35,7 @@ func (w *workingCopy) handOffRanges() {
 	w.footprint, w.rangeOwners.footprints = w.footprint.cloneWithoutRanges(), nil
 	w.file.mu.Lock()
 	defer w.file.mu.Unlock()
-	w.handOff.ranges = uniteRanges(w.handOff.ranges, written)
+	w.handOff.ranges = filedata.UniteRanges(w.handOff.ranges, written)
 }
 
 // contestHandedOffRangesLocked records in the other working copies that w has saved written.
@@ -50,7 +50,7 @@ func (w *workingCopy) contestHandedOffRangesLocked(written filedata.RangeSet) {
 // restoreContestedRangesLocked undoes handOffRanges if the ranges are contested. The caller holds w.mu.
 func (w *workingCopy) restoreContestedRangesLocked() {
 	if p := w.footprint; w.handOff.isContested {
-		p.written = limitEntries(p, uniteRanges(p.getWrittenRanges(), w.handOff.ranges))
+		p.written = limitEntries(p, filedata.UniteRanges(p.getWrittenRanges(), w.handOff.ranges))
 		w.handOff.ranges, w.handOff.isContested = nil, false
 	}
 }

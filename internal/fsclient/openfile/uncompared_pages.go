@@ -95,7 +95,7 @@ func (w *workingCopy) comparePages(ctx context.Context) error {
 		w.recordRangeOwner(next.Start, next.End)
 		w.footprint.addWrite(next.Start, next.End, w.file.editSequence.Load())
 	}
-	w.writer.DropWritesOutside(uniteRanges(stores, u.ranges.ListGaps(0, math.MaxInt64)))
+	w.writer.DropWritesOutside(filedata.UniteRanges(stores, u.ranges.ListGaps(0, math.MaxInt64)))
 	u.resetState()
 	return nil
 }
