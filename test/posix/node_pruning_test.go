@@ -14,7 +14,7 @@ func TestMemoryLimitBoundsCachedNames(t *testing.T) {
 	const maxNodeCount = 64 * mebibyte / 8 / (3 * kibibyte)
 	requireRoot(t)
 	cluster := startCluster(t)
-	prefixMountCommands(t, cluster, "env", "GOMEMLIMIT=52MiB") // That is a budget of 64 MiB.
+	prefixMountCommands(t, cluster, "sh", "-c", `GOMEMLIMIT=52MiB exec "$@"`, "sh") // That is a budget of 64 MiB.
 	require.NoError(t, cluster.KillNodes(cluster.ListNodes(localcluster.RoleMount)))
 	cluster.StartStoppedNodes()
 	f := newFixture(t, cluster)
