@@ -78,6 +78,7 @@ func testAtimeAdvancesOncePerChange(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	for range 2 {
 		saveFile(t, a, "data")
+		require.Equal(t, statPath(t, b).Atim, statFile(t, openFile(t, b, os.O_RDONLY)).Atim, "an open without a read")
 		loadFile(t, b)
 		status := statPath(t, b)
 		require.Greater(t, status.Atim.Nano(), status.Ctim.Nano())

@@ -63,6 +63,7 @@ func testReadContinuesWithoutTwoStorageNodes(t *testing.T, f fixture) {
 func testAttributesSurviveMetadataFailover(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, "content")
+	loadFile(t, b) // The first read advances the atime.
 	expected := statPath(t, b)
 	for _, node := range f.ListNodes(localcluster.RoleMeta) {
 		require.NoError(t, f.KillNodes([]localcluster.Node{node}))

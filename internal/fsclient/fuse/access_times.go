@@ -18,7 +18,7 @@ import (
 )
 
 // The kernel marks FUSE inodes S_NOATIME, and sends no request for a cached read, a mapped page or a cached link. So
-// a file counts as read while it is open for reading, and a symbolic link when the kernel fetches its target.
+// an open for reading counts too if such reads can follow, and a symbolic link when the kernel fetches its target.
 
 const (
 	// accessRefreshInterval is the period at which open files and cached symbolic links count again.
@@ -62,8 +62,17 @@ func (fs *fileSystem) checkAccessTimesEnabled(cache *mountFlagsCache) bool {
 	return cache.isEnabled
 }
 
-// recordRead counts a read of n, unless the open flags exclude that.
+// recordRead counts a listing, a READLINK or an open. If no READ has filled a file's cache, it leaves that to the
+// first one, so that an open alone changes nothing. Writes fill the cache too, so it never leaves a day-old atime.
 func (fs *fileSystem) recordRead(n *kernelNode, flags int) {
+	age := time.Duration(fs.client.Clock.Now() - max(n.loadAttributes().AtimeNs, 0))
+	if n.inode.fileType != syscall.S_IFREG || n.pages.readBytes.Load() > 0 || age >= namespacepb.MaxAccessTimeAge {
+		fs.advanceAccessTime(n, flags)
+	}
+}
+
+// advanceAccessTime counts a read of n, unless the open flags exclude that.
+func (fs *fileSystem) advanceAccessTime(n *kernelNode, flags int) {
 	if openfile.AdvancesAccessTime(flags) && fs.client.AccessTimes.RecordRead(n.loadAttributes()) {
 		fs.kernel.InodeNotify(uint64(n.id), -1, 0) // An fstat would use the attributes of the preceding LOOKUP.
 	}

@@ -129,7 +129,11 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 	if isRead {
 		d.activeReads.add(header.Unique, true)
 		defer d.activeReads.remove(header.Unique)
-		finish := d.readAhead.admitRead(requestloop.GetInput[fuse.ReadIn](request), d.fs.requests.EnsureReader)
+		input := requestloop.GetInput[fuse.ReadIn](request)
+		if !d.fs.pageLoader.isCaller(header) {
+			d.fs.advanceAccessTime(d.fs.nodes.get(nodeID(header.NodeId)), int(input.Flags))
+		}
+		finish := d.readAhead.admitRead(input, d.fs.requests.EnsureReader)
 		if finish == nil {
 			d.sendReply(header, encodeReplyHeader(nil, header, fuse.EAGAIN, 0))
 			return
