@@ -45,7 +45,7 @@ type Revision struct {
 	ModificationTime time.Time      `json:"modification_time"`
 	// EndTime is when the revision was overwritten, deleted or renamed.
 	EndTime time.Time `json:"end_time,omitzero"`
-	// IsDiscarded is set if a writer that had not seen this revision saved a partial update over it.
+	// IsDiscarded is set if a writer that had not seen this revision saved over it.
 	IsDiscarded bool `json:"is_discarded,omitzero"`
 
 	node treeNode

@@ -43,7 +43,7 @@ func writeRevisions(output io.Writer, revisions []client.Revision) {
 			status += " " + revision.EndTime.Format(time.DateTime)
 		}
 		if revision.IsDiscarded {
-			status += " (discarded by a concurrent partial update)"
+			status += " (discarded by a concurrent save)"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n",
 			revision.ID, revision.Mode, revision.Size, revision.ModificationTime.Format(time.DateTime), status)

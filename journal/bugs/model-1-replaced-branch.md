@@ -9,9 +9,9 @@ replaced A's ranges.
 
 **Fix:** The history also keeps the saves from which the base of a working copy derives. The model needed two changes of its own.
 It treated `Truncate` by path as a foreign save, which was clients-15, and it compared a truncation with a writer's first write
-instead of each write. Seeds 13 and 15, which CI does not run, still differ from the model: a client that has not seen another
-client's save merges with its own earlier saves, where the model drops those too. The other client's save is replaced either way.
+instead of each write. Seeds 13 and 15 also needed the fix of
+[model-2](model-2-merge-over-unseen-save.md).
 
 **Cost:** None.
 
-**Test:** `TestWritersOfOneFileMatchModel`, seed 1.
+**Test:** `TestWritersOfOneFileMatchModel`, seeds 1 to 16.

@@ -87,7 +87,7 @@ groups:
       - alert: VulcanSavesDiscarded
         expr: increase(vulcan_client_discarded_saves_total[1h]) > 0
         labels: { severity: warning }
-        annotations: { summary: "A partial update on {{ $labels.instance }} discarded another writer's save." }
+        annotations: { summary: "A save on {{ $labels.instance }} discarded another writer's save." }
       - alert: VulcanGarbageCollectionStalled
         expr: changes(max(vulcan_control_gc_horizon)[10m:1m]) == 0
         for: 4h

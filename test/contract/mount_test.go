@@ -86,11 +86,12 @@ func testLogsAreSavedPeriodically(f fixture) {
 	require.Equal(f, "another writer's", loadLog("replaced"))
 
 	f.b.openName("appended", os.O_WRONLY|os.O_APPEND).writeText("other\n").closeFile()
-	for _, log := range []descriptor{binary, replaced, redirected, appended.writeText("o\n")} {
+	for _, log := range []descriptor{binary, redirected, appended.writeText("o\n")} {
 		log.closeFile()
 	}
 	require.Equal(f, "one\nother\ntwo\n", loadLog("appended"))
-	require.Equal(f, "own\n", loadLog("replaced"))
+	replaced.requireFailedSave()
+	require.Equal(f, "another writer's", loadLog("replaced"))
 }
 
 func testOnlyALaterChildSeesUnsavedBytes(f fixture) {

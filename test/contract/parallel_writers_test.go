@@ -24,6 +24,7 @@ var parallelWriterCases = []func(fixture){
 	testManySyncingRanksFillOneFile,
 	testFillsWithManyExtentsMerge,
 	testPartialUpdateNeverUndoesAnotherMachine,
+	testUpdateThatChangesNoByteUndoesNothing,
 	testFirstChunkOverAShorterFileFails,
 	testRewriterDiscardsASave,
 	testRewritersOfAnyFileSaveWholeVersions,
@@ -125,6 +126,16 @@ func testPartialUpdateNeverUndoesAnotherMachine(f fixture) {
 	}
 }
 
+func testUpdateThatChangesNoByteUndoesNothing(f fixture) {
+	for _, confirmed := range []string{"", "1", "111111"} {
+		f.a.saveFile("0000")
+		stale := f.a.openFile(os.O_RDWR).writeAt(2, "0")
+		f.b.saveFile(confirmed)
+		stale.closeFile()
+		require.Equal(f, confirmed, f.a.loadFile())
+	}
+}
+
 func testFirstChunkOverAShorterFileFails(f fixture) {
 	f.a.saveFile("0")
 	first := f.a.openFile(os.O_WRONLY).writeAt(0, "aa")
@@ -156,7 +167,7 @@ func testRewritersOfAnyFileSaveWholeVersions(f fixture) {
 	for name, initial := range map[string]string{
 		"Empty": "", "Hole": strings.Repeat(hole, chunkCount),
 		"Sparse": hole + initialContent[:chunkBytes] + hole + hole,
-		"Dense": initialContent,
+		"Dense":  initialContent,
 	} {
 		for _, isSparse := range []bool{false, true} {
 			for _, syncs := range []bool{false, true} {

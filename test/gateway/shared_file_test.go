@@ -38,6 +38,11 @@ func (f sharedFile) writeText(handle *smb2.File, text string, offset int64) {
 	require.NoError(f.t, err)
 }
 
+func (f sharedFile) requireFailedWrite(handle *smb2.File, text string, offset int64) {
+	_, err := handle.WriteAt([]byte(text), offset)
+	require.ErrorContains(f.t, err, "I/O error")
+}
+
 func (f sharedFile) saveRemotely(flags int, text string) {
 	file, err := os.OpenFile(f.remotePath, os.O_WRONLY|flags, 0o666)
 	require.NoError(f.t, err)
@@ -197,7 +202,7 @@ func checkWriterDuringRemoteRewrite(t *testing.T, file sharedFile) {
 	require.Equal(t, "GGGG", file.readRemotely())
 }
 
-// checkWritersAroundRemoteSave expects that each group of handles saves whole versions of its own.
+// checkWritersAroundRemoteSave expects that each group of handles has its own version, and undoes no remote save.
 func checkWritersAroundRemoteSave(t *testing.T, file sharedFile) {
 	earlierWriter := file.openHandle(os.O_RDWR)
 	file.writeText(earlierWriter, "G", 0)
@@ -206,8 +211,8 @@ func checkWritersAroundRemoteSave(t *testing.T, file sharedFile) {
 	file.writeText(file.openHandle(os.O_WRONLY), "TT", 3)
 	require.Equal(t, "CCCTTC", readText(t, laterWriter))
 	require.Equal(t, "GAAA", readText(t, earlierWriter))
-	file.writeText(earlierWriter, "G", 2)
-	require.Equal(t, "GAGA", file.readRemotely())
+	file.requireFailedWrite(earlierWriter, "G", 2)
+	require.Equal(t, "CCCTTC", file.readRemotely())
 	file.writeText(laterWriter, "T", 5)
 	require.Equal(t, "CCCTTT", file.readRemotely())
 }
@@ -217,8 +222,8 @@ func checkUnusedWriterKeepsItsVersion(t *testing.T, file sharedFile) {
 	earlierWriter := file.openHandle(os.O_RDWR)
 	file.saveRemotely(os.O_TRUNC, "CCCCCC")
 	laterWriter := file.openHandle(os.O_RDWR)
-	file.writeText(earlierWriter, "G", 4)
-	require.Equal(t, "AAAAG", file.readRemotely())
+	file.requireFailedWrite(earlierWriter, "G", 4)
+	require.Equal(t, "CCCCCC", file.readRemotely())
 	file.writeText(laterWriter, "TTT", 1)
 	require.Equal(t, "CTTTCC", file.readRemotely())
 	require.Equal(t, "AAAAG", readText(t, earlierWriter))

@@ -71,6 +71,8 @@ func (r *modelRun) saveContents(h *handle) errnos {
 			r.fillMergeCount++
 		case h.mayReplaceNewest():
 			saved.undoneCount, saved.isFill, saved.isOnlyExtension = missedCount, false, false
+		case h.unsaved.keptSize == h.unsaved.baseSize && slices.Equal(h.contents, h.unsaved.base):
+			h.contents, saved.isFill = file.contents, true
 		default:
 			r.conflictCount++
 			return errnos{syscall.EIO}

@@ -36,6 +36,7 @@ type unsavedChanges struct {
 	// The base is the result of the file's first saveCount saves. Its first keptSize bytes were not truncated.
 	saveCount, baseSize, keptSize int
 	writes                        []edit
+	base                          []byte
 	hasTruncation                 bool
 	// truncatedSize is the size of the last truncation that did not extend the file.
 	truncatedSize int
@@ -55,7 +56,7 @@ func (e edits) undoesWritesOf(other edits) bool {
 func (h *handle) moveToNewestVersion() {
 	size := len(h.node.contents)
 	h.contents, h.unsaved = h.node.contents, unsavedChanges{
-		saveCount: len(h.node.saves), baseSize: size, keptSize: size,
+		saveCount: len(h.node.saves), baseSize: size, keptSize: size, base: h.node.contents,
 	}
 }
 

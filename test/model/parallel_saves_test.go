@@ -98,6 +98,9 @@ func (h *handle) mayReplaceNewest() bool {
 	if !h.hasMissedOtherClient() || h.hasEmptiedFile || prefixSize >= max(len(newest), 1) {
 		return true
 	}
+	if prefixSize > 0 && baseSize > 0 && !h.hasMissedOnlyFills() {
+		return true
+	}
 	isFirstChunk := prefixSize > baseSize && h.hasMissedOnlyFills() && !hasData(newest[baseSize:prefixSize])
 	return h.hasOverwrittenFile() && !isFirstChunk
 }

@@ -101,7 +101,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 		// An abandoned commit has an unknown outcome, which would fail the writer.
 		ctx = context.WithoutCancel(ctx)
 	}
-	state, err := plan.run(ctx)
+	state, err := w.runCommitPlan(ctx, plan)
 	if errors.Is(err, ErrConflict) {
 		pin.Release()
 		return nil, err
@@ -257,8 +257,9 @@ func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeS
 	if p.keepSize < p.base.Size {
 		commit.KeepSize = new(uint64(p.keepSize))
 	}
-	if p.options.LockedRanges != nil {
-		commit.IsLockedRange, commit.MinMergedSize = true, new(p.getMinMergedSize())
+	commit.IsLockedRange = p.options.LockedRanges != nil
+	if commit.IsLockedRange || p.save.Kind == namespacepb.SaveKind_SAVE_KIND_PRESIZE {
+		commit.MinMergedSize = new(p.getMinMergedSize())
 	}
 	commit.ExpectedVersion, commit.KnownVersion = p.options.ExpectedID, p.options.KnownID
 	remaining := p.extents

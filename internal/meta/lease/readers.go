@@ -65,7 +65,7 @@ func (l *Leader) RecordBusyHint() {
 	l.unreportedReadsEnd.Store(int64(l.runtime.ReadMonotonicClock() + leasepb.BusyHintDuration + reportDelay))
 }
 
-// mayHaveUnreportedReads reports whether a client may have read any file since writeTime without the leader's knowledge.
+// mayHaveUnreportedReads reports whether a client may have read any file since writeTime without a report.
 func (t *table) mayHaveUnreportedReads(writeTime time.Duration) bool {
 	end := time.Duration(t.unreportedReadsEnd.Load())
 	return t.duration == 0 || end != 0 && writeTime < end

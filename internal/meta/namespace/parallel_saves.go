@@ -110,7 +110,8 @@ func mayReplaceNewest(pages blocklist.PageReader, newest *shardpb.VersionRecord,
 	case end > 0 && end >= newest.GetSize():
 		return true, nil
 	case save.Kind != namespacepb.SaveKind_SAVE_KIND_OVERWRITE:
-		return false, nil
+		// The file was empty at the open. Beside fills, the overwritten base may be only the header of a parallel job.
+		return end > 0 && save.BaseSize > 0 && getFillOrigin(newest) > save.BaseVersion, nil
 	case end <= save.BaseSize || getFillOrigin(newest) > save.BaseVersion:
 		return true, nil
 	}

@@ -55,6 +55,8 @@ func TestSaveAfterAMissedVersion(t *testing.T) {
 			"truncation":       {Mode: namespacepb.CommitMode_COMMIT_MODE_EDIT_NEWEST, Size: 5},
 			"extension":        {Mode: namespacepb.CommitMode_COMMIT_MODE_EDIT_NEWEST, Size: 7},
 		}
+		commits["complete update"] = f.newUpdate(base, 0, "uuuuuu")
+		commits["longer rewrite"] = f.newSave(rewrite, base, 0, "wwwwwww")
 		commits["locked fill"].IsLockedRange = true
 		commits["repacking fill"].Save.RepackedBytes = 1
 		commits["fill with exact size"].Save.HasExactSize = true
@@ -85,6 +87,8 @@ func TestSaveAfterAMissedVersion(t *testing.T) {
 		{"rewriter's fill", "fill", "", false},
 		{"fill of 0.5.0", "fill", "", false},
 		{"distant fill", "longer overwrite", "", false},
+		{"distant fill", "complete update", "", false},
+		{"longer rewrite", "complete update", "uuuuuu", true},
 		{"fill", "rewriter's fill", "00..ww", true},
 		{"distant fill", "overwrite", "oooooo", true},
 		{"append", "longer overwrite", "ooooooo", true},

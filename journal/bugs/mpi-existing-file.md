@@ -1,0 +1,21 @@
+# An MPI job over an existing file can succeed and lose the writes of some mounts (open)
+
+- **Found by** running Open MPI 4.1.4 against the rules of [parallel-writers.md](../parallel-writers.md).
+- **Symptom:** 12 of 16 workloads exited with 0 and left a wrong file. All 16 were right on a new file.
+- **Cause:** either the ranks overwrite in place and the library drops the `EIO` of `close`, or they truncate the file to 0, as HDF5
+  does, and so are rewriters. `dcp` drops the result of `mfu_copy_close_file` too (read, not run).
+- **Remedy:** remove the file before the job starts.
+- **Test:** the expected failures in `TestRanksWriteAnExistingFile`.
+
+## Proof of impossibility
+
+This holds under the rules for whole versions, and is no limit of the kernel.
+
+1. **In place.** Each rank opens the file and overwrites a part. Until the first `close`, those calls are also the beginning of two
+   complete overwrites in different orders, of which no call may fail. So only `close` can fail, and it does. `mca_fs_base_file_close`
+   ignores that result and returns `OMPI_SUCCESS`. ROMIO's jobs exit with 0 as well (measured).
+2. **After a truncation.** With OMPIO each rank calls `ftruncate(0)` on the nonempty file, and with ROMIO rank 0 does (`strace`). Such a
+   writer is a rewriter, whose save neither merges nor fails. A rank that has closed earlier makes no further call that could fail.
+
+Merging disjoint overwrites would cure the first case, and merging disjoint rewriters the second under OMPIO. Either would mix the versions of
+competing writers that call `fsync` or write sparse files.
