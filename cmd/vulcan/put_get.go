@@ -26,7 +26,7 @@ func newPutCommand(global *globalOptions) *cobra.Command {
 		Use:   "put [LOCAL_PATH...] DESTINATION",
 		Short: "Copy local files into the file system, without a mount",
 		Long: "Copy local files, or the output of --command, into the file system, without a mount.\n" +
-			"The source - is stdin, which needs --size unless it is a regular file.\n" + transferHelp,
+			"The source - is stdin. Only --command or --size detects that its producer has failed.\n" + transferHelp,
 		Example: "  vulcan put --recursive ./run42 /runs\n" +
 			"  vulcan put --command 'samtools view -b in.sam' /runs/out.bam",
 	}))

@@ -38,13 +38,11 @@ func addStreamSources(global *globalOptions, command *cobra.Command) *cobra.Comm
 		if !stream.isSelected(paths) {
 			return putPaths(command, paths)
 		}
-		return global.withClient(func(ctx context.Context, cluster *client.Client, paths []string) error {
-			result, err := stream.saveInput(ctx, cluster, paths[len(paths)-1])
-			if err != nil {
-				return err
-			}
-			return global.printCopyResult("copied", result)
-		})(command, paths)
+		result, err := stream.saveInput(command.Context(), global, paths[len(paths)-1])
+		if err != nil {
+			return err
+		}
+		return global.printCopyResult("copied", result)
 	}
 	return command
 }
@@ -63,30 +61,38 @@ func (o streamOptions) checkArguments(paths []string) error {
 		return fmt.Errorf("--command needs only the destination, but there are %d paths", len(paths))
 	case !o.hasScript && !isStdinSource(paths):
 		return errors.New("--size needs --command or the source -")
-	case o.hasScript || o.hasSize:
-		return nil
 	}
-	if info, err := os.Stdin.Stat(); err != nil || info.Mode().IsRegular() {
-		return err
+	return nil
+}
+
+func (o streamOptions) openInput(ctx context.Context) (io.Reader, error) {
+	if o.hasScript {
+		return transfer.StartProducer(ctx, o.script)
 	}
-	return errors.New("stdin is not a regular file, so its end does not show that its producer has succeeded; " +
-		"run the producer with 'vulcan put --command SCRIPT DESTINATION', or give the expected --size")
+	if info, err := os.Stdin.Stat(); err != nil || info.Mode().IsRegular() || o.hasSize {
+		return os.Stdin, err
+	}
+	return transfer.RelayStdin(ctx)
 }
 
 func (o streamOptions) saveInput(
-	ctx context.Context, cluster *client.Client, destination string,
-) (_ client.CopyResult, err error) {
+	ctx context.Context, global *globalOptions, destination string,
+) (client.CopyResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var input io.Reader = os.Stdin
-	if o.hasScript {
-		if input, err = transfer.StartProducer(ctx, o.script); err != nil {
-			return client.CopyResult{}, err
-		}
+	// The relay must already run if a signal arrives during the connection.
+	input, err := o.openInput(ctx)
+	if err != nil {
+		return client.CopyResult{}, err
 	}
 	if o.hasSize {
 		input = transfer.RequireSize(input, o.size)
 	}
+	cluster, err := global.connectClient(ctx)
+	if err != nil {
+		return client.CopyResult{}, err
+	}
+	defer cluster.Close()
 	umask := syscall.Umask(0o077)
 	syscall.Umask(umask)
 	return transfer.PutStream(ctx, cluster, input, destination, 0o644&^os.FileMode(umask))

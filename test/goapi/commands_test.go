@@ -93,7 +93,7 @@ func TestPutAndGetRoundTripTree(t *testing.T) {
 func TestRemoveAndRestoreCommands(t *testing.T) {
 	f := newFixture(t)
 	f.requireCommand("clone", f.root, f.getPath("run"))
-	output, exitCode := f.runCommand("from stdin", "put", "--size", "10", "-", f.getPath("run/file"))
+	output, exitCode := f.runCommand("from stdin", "put", "-", f.getPath("run/file"))
 	require.Zero(t, exitCode, output)
 	require.Contains(t, f.requireCommand("info", f.getPath("run/file")), "storage")
 

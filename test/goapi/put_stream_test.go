@@ -10,8 +10,6 @@ func TestPutSavesNoIncompleteInput(t *testing.T) {
 	f := newFixture(t)
 	f.writeText("file", "previous")
 	for script, expectedMessage := range map[string]string{
-		`sh -c 'printf part; kill -KILL $$' | "$0" put - "$1"`: "stdin is not a regular file",
-		`"$0" put - "$1" <&-`:                                           "stdin is not a regular file",
 		`printf part | "$0" put --size 5 - "$1"`:                        "ended after 4 of 5 bytes",
 		`printf excess | "$0" put --size 5 - "$1"`:                      "exceeds the expected 5 bytes",
 		`"$0" put --command 'printf part; exit 3' "$1"`:                 "exit status 3",
@@ -39,11 +37,24 @@ func TestPutSavesCompleteInput(t *testing.T) {
 		"sized":   `printf sized | "$0" put --size 5 - "$1"`,
 		"":        `"$0" put --size 0 - "$1" < /dev/null`,
 		"OUTPUT":  `"$0" put --command 'printf output | tr a-z A-Z' "$1"`,
-		"relayed": `printf relayed | "$0" put --command cat "$1"`,
+		"relayed": `printf relayed | "$0" put - "$1"`,
 		"ignored": `setsid -w "$0" put --command 'trap "" USR1; kill -USR1 0; printf ignored' "$1"`,
 	} {
 		output, err := f.runScript(script, f.getPath("file"), t.TempDir())
 		require.NoError(t, err, "%s: %s", script, output)
 		f.requireText("file", expected)
+	}
+}
+
+func TestPutSavesNothingAfterASignalToThePipeline(t *testing.T) {
+	f := newFixture(t)
+	f.writeText("file", "previous")
+	for _, signal := range []string{"TERM", "USR1", "XFSZ", "PIPE", "PROF", "40"} {
+		// The write exceeds the capacity of the pipe, so put is reading at the signal.
+		output, err := f.runScript(`setsid -w sh -c 'trap : "$2"; `+
+			`(head -c 4M /dev/zero; kill -"$2" 0) | "$0" put - "$1"' "$0" "$@"`, f.getPath("file"), signal)
+		require.Error(t, err, signal)
+		require.Contains(t, output, "vulcan: ", signal)
+		f.requireText("file", "previous")
 	}
 }

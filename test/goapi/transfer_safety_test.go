@@ -213,7 +213,7 @@ func TestMergedSourcesMustNotShareAFileName(t *testing.T) {
 
 func TestPutOfStdinAppliesUmask(t *testing.T) {
 	f := newFixture(t)
-	output, err := exec.CommandContext(t.Context(), "sh", "-c", `umask 077; echo private | "$0" put --size 8 - "$1"`,
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", `umask 077; echo private | "$0" put - "$1"`,
 		testcluster.BuildExecutable(t), f.getPath("out")).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.EqualValues(t, 0o600, f.statPath("out").Mode())

@@ -11,25 +11,36 @@ import (
 )
 
 // A pipe reports the end of its input in the same way whether its producer has finished or failed. The readers of
-// this file return io.EOF only with evidence that the input is complete, so PutStream saves no partial input.
+// this file return an error in place of io.EOF if the input is incomplete, so that PutStream does not save it.
 
 // StartProducer runs script in bash, with the stdin and stderr of this process, and returns a reader of its output.
 // The reader fails instead of ending if the script or a stage of its pipelines fails. The end of ctx kills bash.
 func StartProducer(ctx context.Context, script string) (io.Reader, error) {
 	producer := exec.CommandContext(ctx, "bash", "-o", "errexit", "-o", "pipefail", "-c", "--", script)
+	return startProcess(producer, fmt.Sprintf("the command %q", script))
+}
+
+// RelayStdin returns a reader of stdin that fails instead of ending if a fatal signal has reached the pipeline.
+// The Go runtime hides many such signals, so the input passes through a child with default dispositions. The kernel
+// signals the newest member of a process group first, so that child cannot see the producer's exit before its signal.
+func RelayStdin(ctx context.Context) (io.Reader, error) {
+	return startProcess(exec.CommandContext(ctx, "cat"), "the relay of stdin")
+}
+
+func startProcess(producer *exec.Cmd, description string) (io.Reader, error) {
 	producer.Stdin, producer.Stderr = os.Stdin, os.Stderr
 	output, err := producer.StdoutPipe()
 	if err == nil {
 		err = producer.Start()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("start the command %q: %w", script, err)
+		return nil, fmt.Errorf("start %s: %w", description, err)
 	}
-	return producerReader{script, output, sync.OnceValue(producer.Wait)}, nil
+	return producerReader{description, output, sync.OnceValue(producer.Wait)}, nil
 }
 
 type producerReader struct {
-	script      string
+	description string
 	output      io.Reader
 	waitForExit func() error
 }
@@ -37,7 +48,7 @@ type producerReader struct {
 func (r producerReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.output.Read(buffer)
 	if errors.Is(err, io.EOF) && r.waitForExit() != nil {
-		err = fmt.Errorf("the command %q failed, so its output was not saved: %w", r.script, r.waitForExit())
+		err = fmt.Errorf("%s failed, so its output was not saved: %w", r.description, r.waitForExit())
 	}
 	return byteCount, err
 }
