@@ -2,8 +2,6 @@ package blockstore
 
 import (
 	"os"
-	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
@@ -43,12 +41,7 @@ func allocateFreeSpace(t *testing.T, filler *os.File) {
 	}
 }
 
-func TestStoreOpensOnAFullDiskAfterAnInterruptedOpen(t *testing.T) {
-	if directory := os.Getenv("VULCAN_TEST_FULL_DIRECTORY"); directory != "" {
-		_, err := Open(Options{Directory: directory})
-		require.NoError(t, err)
-		return
-	}
+func TestOpenWithoutAnyFreePageNamesTheRemedy(t *testing.T) {
 	_, mountPath := mountImage(t)
 	store, blocks := openStore(t, Options{Directory: mountPath}), storagetest.MakeBlocks(10, 1000)
 	store.putBlocks(1, blocks...)
@@ -61,13 +54,9 @@ func TestStoreOpensOnAFullDiskAfterAnInterruptedOpen(t *testing.T) {
 		allocateFreeSpace(t, filler)
 		store.releaseExpendableFiles()
 		allocateFreeSpace(t, filler)
-		// A failed write of the manifest ends the process, so a child opens the store.
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
-		child.Env = append(os.Environ(), "VULCAN_TEST_FULL_DIRECTORY="+mountPath)
-		output, err := child.CombinedOutput()
-		lacksSpace := err != nil && strings.Contains(string(output), unix.ENOSPC.Error())
-		require.True(t, err == nil || lacksSpace, string(output))
-		knownbug.ExpectIntermittentFailure(t, "probes-5", lacksSpace, "the open needs free space")
+		_, err := Open(Options{Directory: mountPath})
+		require.ErrorIs(t, err, unix.ENOSPC)
+		require.ErrorContains(t, err, "enlarge the disk")
 		require.NoError(t, filler.Truncate(0))
 		require.NoError(t, unix.Syncfs(int(filler.Fd())))
 	})

@@ -2,7 +2,9 @@ package blockstore
 
 import (
 	"errors"
+	"fmt"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +16,8 @@ import (
 const (
 	reserveFileName     = "RESERVE"
 	maxReserveFileBytes = 2 * indexMemtableBytes
+
+	missingReserveAction = "the disk has no reserve file; delete a file of another program, or enlarge the disk"
 )
 
 func (store *Store) getReservePath() string {
@@ -59,6 +63,15 @@ func (store *Store) releaseExpendableFiles() {
 	}
 }
 
+// checkFreeSpace fails if the index cannot write, because a failed write of its manifest would end the process.
+func (store *Store) checkFreeSpace() error {
+	_, reserveErr := store.options.FS.Stat(store.getReservePath())
+	if _, freeBytes, err := measureDisk(store.options); reserveErr != nil && err == nil && freeBytes < pageSize {
+		return fmt.Errorf("%w: %s", syscall.ENOSPC, missingReserveAction)
+	}
+	return nil
+}
+
 // handleFullDisk runs before the index repeats a write that has failed with ENOSPC.
 func (store *Store) handleFullDisk() {
 	store.reserveMu.Lock()
@@ -67,6 +80,8 @@ func (store *Store) handleFullDisk() {
 	store.reserveMu.Unlock()
 	if err == nil {
 		store.options.Logger.Warn("the disk is full; released the reserve file")
+	} else {
+		store.options.Logger.Error("the block index waits for free space: " + missingReserveAction)
 	}
 	time.Sleep(diskFullDelay)
 }

@@ -161,7 +161,10 @@ func (store *Store) openDirectory() (err error) {
 		return errors.Join(err, store.lock.Close())
 	}
 	store.releaseExpendableFiles()
-	if err := store.load(); err != nil {
+	if err = store.checkFreeSpace(); err == nil {
+		err = store.load()
+	}
+	if err != nil {
 		return errors.Join(err, store.writeBuffers.unmap(), store.lock.Close())
 	}
 	return nil
