@@ -118,6 +118,17 @@ func TestResponsesHaveNoHashesOfOtherProjects(t *testing.T) {
 	}
 }
 
+func TestProjectScopeGetsNoAttributesOfOtherFiles(t *testing.T) {
+	file := &namespacepb.InodeState{
+		Attributes: &namespacepb.Attributes{Inode: 20, Mode: syscall.S_IFREG | 0o640, Uid: 7, Size: 9, MtimeNs: 11},
+		Version:    &namespacepb.Version{},
+	}
+	filtered, err := newTestGuard().FilterResponse(t.Context(), newCaller(t, false, 1), file)
+	require.NoError(t, err)
+	expected := &namespacepb.Attributes{Inode: 20, Mode: syscall.S_IFREG}
+	require.True(t, expected.EqualVT(filtered.(*namespacepb.InodeState).Attributes), "%v", filtered)
+}
+
 func TestProjectScopeGetsNoLeaseOnDirectoryContents(t *testing.T) {
 	caller := newCaller(t, false, 1)
 	request := &namespacepb.LookupRequest{Directory: 20, Lease: &namespacepb.LeaseRequest{MaxContentsEntries: 100}}

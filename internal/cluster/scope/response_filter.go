@@ -3,6 +3,7 @@ package scope
 import (
 	"context"
 	"slices"
+	"syscall"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protopath"
@@ -13,7 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// FilterResponse implements rpc.ScopeGuard. It removes the block hashes of files outside the scope,
+// FilterResponse implements rpc.ScopeGuard. It redacts the files outside the scope,
 // wherever response has an InodeState. A response that would open such a file becomes EACCES, so
 // that a program does not learn of the refusal only from close.
 func (g *MetadataGuard) FilterResponse(
@@ -48,9 +49,19 @@ func (g *MetadataGuard) FilterResponse(
 	// The response may share messages with the shard's caches.
 	filtered := proto.Clone(response.(proto.Message))
 	for _, file := range listExcludedFiles(isExcludedFile, filtered) {
-		file.Version.Extents, file.Version.EndOffset = nil, 0
+		redactFile(file)
 	}
 	return filtered.(rpc.Message), nil
+}
+
+// redactFile leaves only what the listing of a hard link needs: an empty file of root without permissions.
+func redactFile(file *namespacepb.InodeState) {
+	file.Version.Reset()
+	stored := file.Attributes
+	file.Attributes = &namespacepb.Attributes{
+		Inode: stored.GetInode(), Mode: stored.GetMode() & syscall.S_IFMT, LinkCount: stored.GetLinkCount(),
+		Project: stored.GetProject(),
+	}
 }
 
 type statePredicate func(*namespacepb.InodeState) bool
