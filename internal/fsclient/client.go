@@ -83,6 +83,7 @@ type Client struct {
 	cache *blockcache.Cache
 	// diskCache is nil unless one is configured.
 	diskCache *blockcache.Disk
+	lastUsage usageCache
 
 	stopBackgroundCalls context.CancelFunc
 }
