@@ -11,3 +11,15 @@
 **Remains:** a rollback of the whole machine while every witness is absent. [The design](../replica-verification.md) shows why no node can decide that case.
 
 **Tests:** `TestN6ConflictIsDetectedAndTheGroupContinues`, `TestN6ConflictOutlastsASnapshotAndItsCommitsCanBeRestored`, and `TestRollbackOfAWholeMachineStopsGCAndIsNamed`, which marks the remaining case as an expected failure.
+
+## Proof of impossibility
+
+It assumes that any majority of intact disks must serve without an operator. Take the replicas A, B and C, with C down. In one run, A and B lose
+power, and B and C return. In another, A and B first commit a rename, which reaches no storage node, and B's machine returns from an image
+taken just before it. B, C and all storage nodes have the same bytes and receive the same messages in both runs. The first must serve
+without A, so the second does too. No kernel behaviour is involved.
+
+No other default path of `meta.high-water-mark` helps. If the data directory has its own volume, `/etc` is already outside its image. If it is on the
+root volume, an image has every durable file of the machine, and `/run` does not survive the reboot.
+
+**Not tried.** Storage nodes could record the control group's log position. That would reveal an image that is older than their last heartbeat.

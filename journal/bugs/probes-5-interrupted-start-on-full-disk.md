@@ -4,4 +4,5 @@
 - **Symptom.** The next start exits with `ENOSPC`. It succeeds, with all blocks, once space is freed.
 - **Cause.** The interrupted start has released the reserve, and another program has taken that space. The index must write to open.
   No fix was tried beyond those of [full-disk-upgrade](full-disk-upgrade.md).
-- **Test.** `TestStoreOpensOnAFullDiskAfterAnInterruptedOpen`, an expected failure.
+- **Now.** Without any free page, the open fails before Pebble can end the process, and its error names the remedy.
+- **Test.** `TestOpenWithoutAnyFreePageNamesTheRemedy`.

@@ -13,10 +13,11 @@
   would overwrite that file, so a node keeps the addresses that a map lacks until the control leader has answered it. At first the check
   took a survivor's former address for an absent node (`TestDeclarationAcceptsASurvivorAtANewAddress`).
 - **Limit:** If the former peers have lost that file too, or run an earlier build, the running metadata nodes have the state of a cluster
-  in which no node was replaced, and whose recovery must succeed (`TestN6ReplacedReplicaWaitsForItsStoppedSuccessor`, an expected failure).
+  in which no node was replaced, and whose recovery must succeed (`TestN6ReplacedReplicaWaitsForItsStoppedSuccessor`).
   A new node can then get the successor's id. In one run, the returning successor later took that id back and kept the new node out;
   `status` was unhealthy and named it, and no save after the recovery was lost.
 - **Cost:** Two reply fields. A declaration has no effect while the survivor cannot reach a running metadata node, and must name every
   metadata node that is down.
 - **Tests:** `TestN6ReplacedReplicaDoesNotContinueItsGroup`, `TestGroupsContinueFromTheSuccessorOfAReplacedNode`,
   `TestDeclarationWaitsForTheStoppedSuccessorOfAReplacedNode`.
+- **Third fix:** [Storage nodes](../storage-nodes-as-witnesses.md) name the successor too, which closes that limit (`TestStorageNodesRevealTheSuccessorOfAReplacedNode`).

@@ -11,3 +11,5 @@
 - **Limit:** While no node of the newer configuration runs, the drained nodes still count as erased.
 - **Cost:** Such a node sends two probes per second to each metadata node.
 - **Test:** `TestReturningNodeReportsNoLostMajorityAfterAllPeersWereDrained`.
+- **Second fix:** In that case `status` names the absent members and says to start them first, and `declare-lost` refuses
+  (`TestDrainedPeersDoNotJustifyADeclaration`).

@@ -1,4 +1,4 @@
-# A revoked token admitted a machine before a restore (open for offline client and storage tokens)
+# A revoked token admitted a machine before a restore
 
 - **Found by:** an independent model that tested tokens, scopes and quotas.
 - **Symptom:** New metadata machines certified the holder of a token that was revoked before the backup. The
@@ -9,12 +9,13 @@
   without an id. Any other join in that interval records its token, and is revoked when the token turns out to be.
 - **Rejected or failed:** The later revocation alone, which cannot take back the key. Accepting only recorded tokens,
   which would break a deployment that creates its tokens before the cluster runs.
-- **Still open:** A `client` or `storage` token that was created while no cluster answered, or by release 0.4.0, admits
+- **Open in 0.5.0:** A `client` or `storage` token that was created while no cluster answered, or by release 0.4.0, admits
   a machine until that later revocation. Empty machines have nothing by which to tell it from a valid token of a new cluster.
 - **Why no check can close it:** Take a token from before a cluster's first start. In one history the nodes then start for the first time,
   and the join must succeed. In another the cluster runs, revokes the token and is lost, and new machines start from copies of the same
   files. Until the restore begins, those nodes have the same files and get the same request. Only refusing all such tokens would differ,
   and `vulcan token` promises that they are valid.
 - **Cost:** A field of format 3. Valid tokens of the lost cluster are refused in that interval too.
-- **Tests:** `TestRevokedTokenCannotJoinBeforeARestore`, with an expected failure for the open case, and
-  `TestRestoreRevokesWhoJoinedWithARevokedToken`.
+- **Second fix:** Release 0.6.0 refuses all such tokens in that interval. A deployment creates its tokens after it has started the metadata nodes.
+  A flag for replacement nodes was rejected, because the default would stay unsafe.
+- **Tests:** `TestRevokedTokenCannotJoinBeforeARestore` and `TestOfflineTokenJoinsOnlyOnceTheRevocationsAreRestored`.

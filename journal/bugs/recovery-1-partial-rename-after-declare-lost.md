@@ -18,12 +18,12 @@ From the code: a shard that continued from a replica which had missed the last r
 - Keeping both names whenever the newer one has no source directory. A renamed file kept two in 2 of 600 histories.
 - Taking any `ctime` up to the start of a name for a lost rename. An independent model that tested this fix showed that a link leaves such a `ctime` too, so the repair now requires a margin of 2 s (`TestLostLinkKeepsAnEarlierLink`, `TestLostUnlinkKeepsALaterLink`).
 
-**Open:** That model also found that a lost unlink and the lost destination of a rename cancel out in the link count, so the scan does not select the file. No fix was tried (`TestLostRenameAfterALostUnlinkIsUndone`, an expected failure).
+**Third fix:** That model also found that a lost unlink and the lost destination of a rename cancel out in the link count, so the scan did not select the file. Release 0.6.0 loads every file that has lost a hard link (`TestLostRenameAfterALostUnlinkIsUndone`).
 
-**Limit:** Before format 4, a link followed by a lost unlink can leave the same records as two half-lost renames, once the file's former names have left history. No repair is right for both, and it undoes the rename.
+**Limit:** Before format 4, a link followed by a lost unlink can leave the same records as two half-lost renames, once the file's former names have left history. No repair is right for both, so it keeps and logs both names. Release 0.5.0 undid the rename, which cost the link its only right name.
 
 **Cost of that second fix:** Where a half-lost rename cannot be told from a lost unlink, the file keeps both names. That needs another name on another shard than the file's, and either format 2 or a file that has had hard links.
 
 **Cost:** Fields and a command of format 3. All shards are unavailable for five passes over the entries or their history and two over the inodes. The control leader needs memory for all directories, as `fsck` does. Neither was measured on a large tree.
 
-**Tests:** `TestDeclaredLossKeepsRenamesAtomic`, `TestPartlyLostChangeIsAtomic`, `TestRandomLossesAreRepaired`, `TestShardThatMissedARecoveryNeedsAnotherInTheSameGeneration`. `TestLostUnlinkOfFormat2KeepsTheOtherLink` and `TestLostUnlinkKeepsAllOtherLinks` cover hard links, and `TestLostUnlinkOfFormat2WithoutHistoryKeepsTheOtherLink` is an expected failure.
+**Tests:** `TestDeclaredLossKeepsRenamesAtomic`, `TestPartlyLostChangeIsAtomic`, `TestRandomLossesAreRepaired`, `TestShardThatMissedARecoveryNeedsAnotherInTheSameGeneration`. `TestLostUnlinkOfFormat2KeepsTheOtherLink` and `TestLostUnlinkKeepsAllOtherLinks` cover hard links, and `TestLostUnlinkOfFormat2WithoutHistoryKeepsTheOtherLink` covers expired history.

@@ -13,7 +13,7 @@
   looks like a restore followed by the lost one, so each drill would lock that administrator out.
 - **Cost:** A field of format 3. In a restored cluster, a storage node opens its disks only once a metadata node answers.
 - **Limit:** A process without a record that reaches only lost nodes cannot recognize them
-  (`TestCommandIgnoresLostMetadataWhileTheRestoredIsDown`, an expected failure). It receives the same messages as without any restore.
+  (`TestCommandIgnoresLostMetadataWhileTheRestoredIsDown`). It receives the same messages as without any restore.
   The runbook therefore replaces their addresses in `meta_addresses`.
 - **Found by a model that tested the check in commands:** Under umask 077, other users could not read the record, so their commands
   failed. Its mode is now set explicitly.
@@ -21,3 +21,5 @@
   All commands and Go programs now compare them as a mount does. That costs a connection to each address, and 250 ms while one is unresponsive, or at most 2 s.
 - **Tests:** `TestLostMetadataNodeThatReturnsAfterARestoreIsNotUsed`, `TestLostMetadataNodeStopsBesideItsRestoredPeer`,
   `TestCommandBesideARestoreDrillUsesTheWorkingCluster`.
+- **Third fix:** [Storage nodes](../storage-nodes-as-witnesses.md) must confirm the metadata before it opens a session, which covers a process without a record
+  (`TestStorageNodesRevealThatMetadataWasReplaced`).

@@ -10,3 +10,10 @@
 - **Cost.** About 10 ms per `put -`.
 - **Final fix.** Release 0.6.0 [replaces this mechanism](../put-of-a-stream.md), which closes the remaining cases.
 - **Test.** `TestPutSavesNoIncompleteInput`, `TestPutSavesCompleteInput`.
+
+## Proof of impossibility
+
+Compare `printf part | vulcan put - FILE` with `(printf part; exit 1) | vulcan put - FILE`. In both, the producer can exit and be reaped
+by the shell before `put` executes its first instruction. Its exit status then exists only in the shell's memory. `put` inherits a pipe with
+the same four bytes, and `pipe_read` (`fs/pipe.c`, Linux 6.12) returns 0 on `!pipe->writers`, which records no cause. The first run must
+save, so the second does too.
