@@ -9,4 +9,4 @@
   serial number: a renewal changes it.
 - **Cost:** A second form of entry in `revoked_names`, from format 3. A real machine with the same name and role is
   still revoked. `certificate list` shows the revoked role for the name, and the real machine cannot join under it again.
-- **Test:** `TestJoinWithARevokedTokenRevokesNoOtherRole`.
+- **Test:** Release 0.6.0 refuses that join (`TestRevokedTokenCannotJoinBeforeARestore`).

@@ -111,7 +111,8 @@ func (e *mapEditor) registerMetadata(
 	// The commit that added the node may have been lost. An id is an index, so such nodes return in order.
 	isForgotten := followsLoss && int(request.NodeId) == len(e.next.Metadata.Nodes)+1
 	registered := e.next.Metadata.FindNode(request.RegisteredNodeId)
-	isRemoved := registered.GetState() == stateRemoved && registered.GetAddress() == request.Address
+	isRemoved := registered.GetState() == stateRemoved &&
+		(registered.GetAddress() == request.Address || registered.GetName() == request.Name)
 	if (request.NodeId != 0 || isRemoved) && node == nil && !isForgotten {
 		return nil, fserr.New(fserr.Invalid,
 			"metadata node %d was removed; once 'vulcan status' is healthy, stop it, or give it a new data directory",

@@ -20,3 +20,15 @@ func TestMetadataNodeOfALostCommitRegistersAgain(t *testing.T) {
 	_, err = editor.registerMetadata(request, true)
 	require.ErrorContains(t, err, "was removed")
 }
+
+func TestNodeRemovedBeforeItsFirstReplicaCannotRejoinElsewhere(t *testing.T) {
+	editor := &mapEditor{next: &controlpb.ClusterMap{
+		Version: 10, Metadata: controlpb.NewMetadataLayout([]string{"a:1", "b:1", "c:1"}, 4, 3),
+	}}
+	request := &controlpb.MetadataHeartbeatRequest{Name: "meta3", Address: "d:1"}
+	node, err := editor.registerMetadata(request, false)
+	require.NoError(t, err)
+	node.State, request.RegisteredNodeId, request.Address = stateRemoved, node.Id, "e:1"
+	_, err = editor.registerMetadata(request, false)
+	require.ErrorContains(t, err, "was removed")
+}
