@@ -56,7 +56,7 @@ func (a *linkAnalysis) findSaturatedNodes() map[uint32]bool {
 
 // listLossyBusyNodes returns the names of the busy nodes with persistent packet loss, whose cause is unknown.
 func (a *linkAnalysis) listLossyBusyNodes() (names []string) {
-	for _, id := range a.soundIDs {
+	for _, id := range a.healthyNodeIDs {
 		isLossy := func(sourceID uint32, link *controlpb.LinkReport) bool {
 			return (sourceID == id || link.NodeId == id) && !link.HasFailed && a.isPersistent[link]
 		}

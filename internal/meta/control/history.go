@@ -45,8 +45,8 @@ type historyTrimmer struct {
 	reclaimableBytes atomic.Int64
 
 	// The remaining fields belong to the collector.
-	// lastAmpleTime is the leader's uptime when space was last seen not to be low.
-	lastAmpleTime time.Duration
+	// lastSufficientSpaceTime is the leader's uptime when space was last seen not to be low.
+	lastSufficientSpaceTime time.Duration
 	// unsweptBytes were discarded in the cycles up to unsweptEpoch. The storage
 	// nodes may still report them as used.
 	unsweptBytes int64
@@ -101,7 +101,7 @@ func (h health) isSpaceLow() bool {
 // observeSpace reports whether space is low at the leader's uptime elapsed.
 func (t *historyTrimmer) observeSpace(current health, elapsed time.Duration) (isLow bool) {
 	if isLow = current.isSpaceLow(); !isLow {
-		t.lastAmpleTime = elapsed
+		t.lastSufficientSpaceTime = elapsed
 		t.reclaimableBytes.Store(math.MaxInt64)
 	}
 	return isLow
@@ -113,7 +113,7 @@ func (t *historyTrimmer) planTrim(current health, elapsed time.Duration) (excess
 		t.unsweptBytes = 0
 	}
 	deficitBytes, domainBytes, capacityBytes := current.getSpaceDeficits()
-	if t.observeSpace(current, elapsed) && elapsed-t.lastAmpleTime >= domainShortageDelay {
+	if t.observeSpace(current, elapsed) && elapsed-t.lastSufficientSpaceTime >= domainShortageDelay {
 		deficitBytes = max(deficitBytes, domainBytes)
 	}
 	if !current.clusterMap.GetIsFull() {

@@ -124,7 +124,7 @@ func (m *linkMonitor) update(
 	diagnosis.cutClients, diagnosis.slowClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
 	diagnosis.failedStorageLinks = listFailedStorageLinks(clusterMap, analysis.clients)
 	diagnosis.lossyBusyNodes = analysis.listLossyBusyNodes()
-	for _, id := range analysis.soundIDs {
+	for _, id := range analysis.healthyNodeIDs {
 		diagnosis.relayedCutClients = append(diagnosis.relayedCutClients, analysis.nodeReports[id].GetCutClients()...)
 	}
 	m.diagnosis.Store(diagnosis)

@@ -60,8 +60,8 @@ func (a *linkAnalysis) isPersistentLink(first, second uint32) bool {
 
 // hasLossElsewhere reports whether a link between two sound nodes other than first and second is lossy.
 func (a *linkAnalysis) hasLossElsewhere(first, second uint32) bool {
-	for index, source := range a.soundIDs {
-		for _, target := range a.soundIDs[:index] {
+	for index, source := range a.healthyNodeIDs {
+		for _, target := range a.healthyNodeIDs[:index] {
 			if a.nodeLinks[source][target] == linkLossy &&
 				source != first && source != second && target != first && target != second {
 				return true

@@ -62,8 +62,8 @@ type linkAnalysis struct {
 	clientLinks []map[uint32]linkState
 	isSaturated map[uint32]bool
 	// runningIDs are the nodes that show a sign of life, in ascending order. The others
-	// are down, which Raft handles. soundIDs are those of them without a fault so far.
-	runningIDs, soundIDs []uint32
+	// are down, which Raft handles. healthyNodeIDs are those of them without a fault so far.
+	runningIDs, healthyNodeIDs []uint32
 }
 
 // newLinkAnalysis takes leaderIDs, the nodes that are known to lead a group.
@@ -92,7 +92,7 @@ func newLinkAnalysis(
 			a.nodeLinks[node.Id] = make(map[uint32]linkState)
 		}
 	}
-	a.soundIDs, a.isSaturated = slices.Clone(a.runningIDs), a.findSaturatedNodes()
+	a.healthyNodeIDs, a.isSaturated = slices.Clone(a.runningIDs), a.findSaturatedNodes()
 	for _, source := range a.runningIDs {
 		report := a.nodeReports[source]
 		for target, state := range a.classifyLinks(report, getTypicalLatency(report)) {
@@ -167,7 +167,7 @@ func (a *linkAnalysis) findFaults(controlLeaderID uint32) (faults []metadataFaul
 			return faults
 		}
 		faults = append(faults, fault)
-		a.soundIDs = slices.DeleteFunc(a.soundIDs, func(id uint32) bool { return id == fault.nodeID })
+		a.healthyNodeIDs = slices.DeleteFunc(a.healthyNodeIDs, func(id uint32) bool { return id == fault.nodeID })
 	}
 }
 
@@ -178,12 +178,12 @@ func (a *linkAnalysis) findMostReportedNode() (fault metadataFault) {
 			observers = append(observers, a.clientLinks[index])
 		}
 	}
-	for _, id := range a.soundIDs {
+	for _, id := range a.healthyNodeIDs {
 		observers = append(observers, a.nodeLinks[id])
 	}
 	var badLinkCounts []int64
 	highestCount := 0
-	for _, id := range a.soundIDs {
+	for _, id := range a.healthyNodeIDs {
 		badLinkCount, reporterCount, worstState := int64(0), 0, linkGood
 		for _, links := range observers {
 			if links[id] <= linkGood {
@@ -199,7 +199,7 @@ func (a *linkAnalysis) findMostReportedNode() (fault metadataFault) {
 		}
 	}
 	requiredCount := min(len(observers)/observersPerReporter, maxReporterCount)
-	if len(a.soundIDs) > maxReporterCount {
+	if len(a.healthyNodeIDs) > maxReporterCount {
 		// With fewer nodes, the links of the faulty ones would determine the median.
 		requiredCount += noiseFactor * int(getLowerMedian(badLinkCounts))
 	}
@@ -212,7 +212,7 @@ func (a *linkAnalysis) findMostReportedNode() (fault metadataFault) {
 // hasMostlyGoodLinks considers the links to the sound nodes other than excludedID.
 func (a *linkAnalysis) hasMostlyGoodLinks(links map[uint32]linkState, excludedID uint32) bool {
 	goodCount, badCount := 0, 0
-	for _, id := range a.soundIDs {
+	for _, id := range a.healthyNodeIDs {
 		if links[id] == linkGood {
 			goodCount++
 		} else if links[id] > linkGood && id != excludedID {
@@ -228,7 +228,7 @@ func (a *linkAnalysis) findSlowDisk() metadataFault {
 		latencies = append(latencies, report.DiskLatencyNanoseconds)
 	}
 	limit := max(slowFactor*getMedian(latencies), int64(minSlowAppendLatency))
-	for _, id := range a.soundIDs {
+	for _, id := range a.healthyNodeIDs {
 		if a.nodeReports[id].GetDiskLatencyNanoseconds() > limit {
 			return metadataFault{nodeID: id, reason: "its disk is far slower than the others"}
 		}
@@ -248,18 +248,18 @@ func (a *linkAnalysis) findBadLink(controlLeaderID uint32) metadataFault {
 		}
 		return 2
 	}
-	for index, first := range a.soundIDs {
-		for _, second := range a.soundIDs[:index] {
-			state, blamed, other := a.nodeLinks[first][second], first, second
+	for index, first := range a.healthyNodeIDs {
+		for _, second := range a.healthyNodeIDs[:index] {
+			state, faultyNodeID, other := a.nodeLinks[first][second], first, second
 			if getCost(second) < getCost(first) {
-				blamed, other = second, first
+				faultyNodeID, other = second, first
 			}
 			switch subject := "its link to " + a.layout.FindNode(other).Name; {
 			case state == linkFailed && (!a.hasLossElsewhere(first, second) || a.isPersistentLink(first, second)):
-				return metadataFault{nodeID: blamed, reason: subject + " fails"}
-			case state == linkLossy && a.hasMostlyGoodLinks(a.nodeLinks[other], blamed) &&
+				return metadataFault{nodeID: faultyNodeID, reason: subject + " fails"}
+			case state == linkLossy && a.hasMostlyGoodLinks(a.nodeLinks[other], faultyNodeID) &&
 				!a.hasLossElsewhere(first, second) && a.isPersistentLink(first, second):
-				return metadataFault{nodeID: blamed, reason: subject + " loses packets"}
+				return metadataFault{nodeID: faultyNodeID, reason: subject + " loses packets"}
 			}
 		}
 	}
@@ -284,7 +284,7 @@ func (a *linkAnalysis) findClientFaults() map[string]clientFault {
 	faults, typicalLatency := make(map[string]clientFault), getLowerMedian(latencies)
 	for _, client := range a.clients {
 		links, fault := a.classifyLinks(client.ReportLinksRequest, typicalLatency), clientFault{}
-		for _, id := range a.soundIDs {
+		for _, id := range a.healthyNodeIDs {
 			if links[id] > fault.state {
 				fault = clientFault{state: links[id]}
 			}
