@@ -114,7 +114,9 @@ func (c *Client) hasAllLeaders(ctx context.Context, current *controlpb.ClusterMa
 func (c *Client) listLeaderlessGroups(ctx context.Context, current *controlpb.ClusterMap) (groups []uint32) {
 	responses := c.surveyNodes(ctx, nil).responses
 	for group := range uint32(len(current.GetMetadata().GetGroups())) {
-		isLeader := func(node *multiraftpb.DescribeWaitResponse) bool { return slices.Contains(node.GetLedGroups(), group) }
+		isLeader := func(node *multiraftpb.DescribeWaitResponse) bool {
+			return slices.Contains(node.GetLedGroups(), group)
+		}
 		if !slices.ContainsFunc(responses, isLeader) {
 			groups = append(groups, group)
 		}
