@@ -1,4 +1,4 @@
-# A `unix-dotfile` connection keeps failing after a quota error (open)
+# A `unix-dotfile` connection keeps failing after a quota error
 
 - **Found by** a model that followed a tester's lead.
 - **Symptom:** after one `EDQUOT`, every statement of the connection gave "disk I/O error", even with a higher quota. Release 0.4.0 gave
@@ -8,4 +8,5 @@
 - **Failed attempt:** the lock's `mkdir` marked the connection's handle, so that a refusal failed only its write. After a failed cache
   spill, SQLite unlocks without a rollback, and this VFS then ignores the hot journal, as on a full local disk. An independent model showed
   that this corrupted the database (trailers-1), so it was reverted.
-- **Test:** `TestDotLockConnectionWorksAfterAQuotaError`, an expected failure.
+- **Fix:** the unlock replaces a working copy that a refused write has made unsavable, which undoes the whole transaction.
+- **Test:** `TestDotLockConnectionWorksAfterAQuotaError`.

@@ -9,3 +9,13 @@
 - **Open.** With `MEMORY` and `OFF`, no call lies between the last write and the `rmdir`, and saving
   each write would publish half a transaction. So no call can report the failure.
 - **Tests.** `TestDotLockCommitReportsAFailedSave`. `TestDotLockCommitWithoutJournalFileReportsAFailedSave` is an expected failure.
+
+## Proof of impossibility
+
+1. With `synchronous=OFF` and no journal file, a commit's calls are its `pwrite` calls and the `rmdir` of the lock. SQLite's `dotlockUnlock`
+   makes no call for the downgrade to a shared lock, and the test shows that an error of the `rmdir` does not reach `COMMIT`.
+2. So only a `pwrite` can report the failure, and it would have to include the save.
+3. `fuse_send_write_pages` and `fuse_send_write` pass an offset, bytes and the open's flags. Nothing marks a transaction's last write: the
+   writes of one transaction can be a prefix of those of another.
+4. The mount would therefore have to save every write. A failure after the first then leaves half a transaction in the saved version, with
+   no journal to undo it. That trades a lost commit, for which the program has waived durability, for a corrupt database.

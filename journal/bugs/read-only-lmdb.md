@@ -14,3 +14,18 @@ also move every other reader of that version, such as `cp`: they share one kerne
 identifies LMDB.
 
 **Expected failure.** `TestDatabases/ReadOnlyLMDBEnvironmentKeepsItsCommits`.
+
+**In a shared directory** the environment maps the writer's pages and uses the lock file, so it sees each commit:
+`TestDatabases/ReadOnlyLMDBEnvironmentSeesEachCommitInASharedDirectory`.
+
+## Proof of impossibility
+
+This concerns an unmarked directory, and a mount that does not identify the program.
+
+1. With `MDB_RDONLY`, LMDB's first call on the environment is `open("data.mdb", O_RDONLY)`. The requests equal those of `cat`.
+2. The reply fixes the inode: `do_dentry_open` sets `f_mapping`, and `fuse_file_mmap` sends no request. So all such opens of a version
+   either share the writer's pages or do not.
+3. If they do, `cat` mixes two versions, which the guarantee of whole versions forbids.
+4. If they do not, the mount must replace the reader's pages. That is possible only if each plain reader of any file that may be an LMDB
+   database has its own inode, so that a machine's jobs no longer share the page cache of a reference file. And with `MDB_WRITEMAP` and
+   `MDB_NOSYNC` neither the commit nor the read transaction makes a system call, so no request marks the time for it.

@@ -45,6 +45,7 @@ cache directory = %[1]s
 pid directory = %[1]s
 ncalrpc dir = %[1]s/ncalrpc
 log file = %[1]s/smbd.log
+%[5]s
 
 [runs]
 path = %[3]s
@@ -73,8 +74,10 @@ func startCluster(t testing.TB) (cluster *testcluster.Cluster, gatewayPath, read
 }
 
 // getPackagedSettings returns the line of smb.conf that includes the packaged share settings.
-func getPackagedSettings(t testing.TB) string {
-	path, err := filepath.Abs("../../packaging/samba/smb-share.conf")
+func getPackagedSettings(t testing.TB) string { return formatInclude(t, "smb-share.conf") }
+
+func formatInclude(t testing.TB, name string) string {
+	path, err := filepath.Abs("../../packaging/samba/" + name)
 	require.NoError(t, err)
 	require.FileExists(t, path) // Samba ignores a missing include.
 	return "include = " + path
@@ -105,7 +108,8 @@ func startSamba(t testing.TB, sharePath, shareSettings string) *sambaServer {
 		}
 		require.NoError(t, os.RemoveAll(directory))
 	})
-	configuration := fmt.Appendf(nil, configurationFormat, directory, server.address.Port, sharePath, shareSettings)
+	configuration := fmt.Appendf(nil, configurationFormat, directory, server.address.Port, sharePath, shareSettings,
+		formatInclude(t, "smb-global.conf"))
 	require.NoError(t, os.WriteFile(server.configurationPath, configuration, 0o644))
 	addUser := exec.CommandContext(t.Context(), "smbpasswd", "-c", server.configurationPath, "-s", "-a", userName)
 	addUser.Stdin = strings.NewReader(strings.Repeat(password+"\n", 2))

@@ -23,6 +23,8 @@ func TestDatabases(t *testing.T) {
 		testRefusedWALConnectionLaterSeesEachCommit,
 		testWALReaderWithoutWritePermissionMissesNoCommit,
 		testReadOnlyLMDBEnvironmentKeepsItsCommits,
+		testReadOnlyLMDBEnvironmentSeesEachCommitInASharedDirectory,
+		testConcurrentBerkeleyWritersKeepAllRecords,
 		testTDBDatabaseExcludesASecondMount,
 		testBerkeleyEnvironmentWaitsForAnotherMount,
 		testPostgresLogReaderSeesLaterWrites,
@@ -155,6 +157,28 @@ os._exit(0)
 }
 
 func testReadOnlyLMDBEnvironmentKeepsItsCommits(t *testing.T, f fixture) {
+	expectOutcome(t, "read-only-lmdb", "3", "2", countLMDBEntriesAfterThirdCommit(t, f))
+}
+
+func testReadOnlyLMDBEnvironmentSeesEachCommitInASharedDirectory(t *testing.T, f fixture) {
+	f.markShared(t)
+	require.Equal(t, "3", countLMDBEntriesAfterThirdCommit(t, f))
+}
+
+func testConcurrentBerkeleyWritersKeepAllRecords(t *testing.T, f fixture) {
+	requirePrograms(t, "db5.3_load")
+	runShell(t, f.a, `db5.3_recover -e -h .
+		for round in 1 2; do
+			for writer in 1 2 3 4; do
+				printf 'key%s\nvalue\n' $round$writer | timeout 120 db5.3_load -T -t btree -h . data.db &
+			done
+			wait
+		done`)
+	require.Equal(t, "8\n", runShell(t, f.b, `db5.3_dump -p data.db | grep -c '^ key'`))
+}
+
+// countLMDBEntriesAfterThirdCommit uses an environment with MDB_RDONLY that was opened after the second commit.
+func countLMDBEntriesAfterThirdCommit(t *testing.T, f fixture) string {
 	requirePrograms(t, "mdb_load")
 	reader := startSteppedProgram(t, f.a, `
 lmdb, environment = ctypes.CDLL("liblmdb.so.0"), ctypes.c_void_p()
@@ -176,7 +200,7 @@ commit_key(b"third")
 send_entry_count()
 `)
 	reader.requireLine("2")
-	expectOutcome(t, "read-only-lmdb", "3", "2", reader.readLine())
+	return reader.readLine()
 }
 
 func testTDBDatabaseExcludesASecondMount(t *testing.T, f fixture) {

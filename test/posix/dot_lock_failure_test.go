@@ -46,8 +46,7 @@ func TestDotLockCommitWithoutJournalFileReportsAFailedSave(t *testing.T) {
 func TestDotLockConnectionWorksAfterAQuotaError(t *testing.T) {
 	f := newFixture(t, startCluster(t))
 	f.RequireCommand("quota", "set", "/"+filepath.Base(f.a), "--bytes", "1MiB")
-	const correct, symptom = "refused\n1\n1 ok\n", "refused\ndisk I/O error\n1 ok\n"
-	expectOutcome(t, "dot-lock-after-quota", correct, symptom, runShell(t, f.a, `python3 -c "$@"`, `
+	require.Equal(t, "refused\n1\n1 ok\n", runShell(t, f.a, `python3 -c "$@"`, `
 import sqlite3, sys
 database = sqlite3.connect("file:db?vfs=unix-dotfile", uri=True, isolation_level=None)
 database.executescript("create table t(a); insert into t values(1)")

@@ -36,10 +36,11 @@ type Evidence interface {
 	IsPostgresProcess() bool
 }
 
-// Open describes an open of a file outside a shared directory.
+// Open describes an open of a file.
 type Open struct {
 	Evidence
-	Name string
+	Name                string
+	IsInSharedDirectory bool
 	// AccessMode is O_RDONLY, O_WRONLY or O_RDWR.
 	AccessMode int
 	// IsUpdate is set for a read-write or synchronous open that neither truncates nor appends.
@@ -53,6 +54,11 @@ var openRules = []struct {
 	sharing Sharing
 	matches func(Open) bool
 }{
+	// Berkeley DB. db_load takes any error for a missing environment, and then writes without one.
+	{SharedAfterWait, func(o Open) bool { return o.AccessMode == syscall.O_RDWR && o.Name == berkeleyRegionName }},
+	// A shared directory. The claim of PostgreSQL's pid file belongs to the server, and not to an open.
+	{SharedWithClaim, func(o Open) bool { return o.IsInSharedDirectory && o.Name != PostgresPIDFileName }},
+	{SharedWithoutClaim, func(o Open) bool { return o.IsInSharedDirectory }},
 	// SQLite in WAL mode. The connections share the working copy of the database itself through their fcntl locks.
 	{SharedAfterLock, func(o Open) bool {
 		databaseName, isFound := CutSQLiteSuffix(o.Name)
@@ -60,7 +66,8 @@ var openRules = []struct {
 	}},
 	// LMDB's lock file, and then its data file.
 	{SharedAfterLock, func(o Open) bool {
-		return o.IsUpdate && (o.Name == lmdbLockName || strings.HasSuffix(o.Name, lmdbLockSuffix) && o.HasMagic(LMDBLockMagic))
+		return o.IsUpdate &&
+			(o.Name == lmdbLockName || strings.HasSuffix(o.Name, lmdbLockSuffix) && o.HasMagic(LMDBLockMagic))
 	}},
 	{SharedWithoutClaim, func(o Open) bool {
 		return o.IsUpdate &&
@@ -70,8 +77,7 @@ var openRules = []struct {
 	{SharedAfterLock, func(o Open) bool {
 		return o.IsUpdate && strings.HasSuffix(o.Name, tdbSuffix) && o.HasMagic(TDBMagic)
 	}},
-	// Berkeley DB. db_load takes any error for a missing environment, and then writes without one.
-	{SharedAfterWait, func(o Open) bool { return o.AccessMode == syscall.O_RDWR && o.Name == berkeleyRegionName }},
+	// The other files of a Berkeley DB environment.
 	{SharedWithoutClaim, func(o Open) bool {
 		return o.AccessMode != syscall.O_WRONLY && o.HasClaimedSibling(berkeleyRegionName, "")
 	}},

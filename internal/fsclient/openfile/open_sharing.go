@@ -18,16 +18,12 @@ func (f *File) ChooseSharing(ctx context.Context, request OpenRequest) applicati
 		Name: f.getEntry().name, AccessMode: request.Flags & syscall.O_ACCMODE, IsUpdate: needsUpdateView(request.Flags),
 	}
 	f.mu.Lock()
-	isInSharedDirectory := f.sharing.isInSharedDirectory
+	open.IsInSharedDirectory = f.sharing.isInSharedDirectory
 	if f.hasCoherentHandlesLocked() {
 		open.CurrentSharing = f.sharing.mode
 	}
 	f.mu.Unlock()
-	sharing := applications.ChooseSharing(open)
-	if isInSharedDirectory && sharing != applications.SharedAfterWait {
-		return applications.SharedWithClaim
-	}
-	return sharing
+	return applications.ChooseSharing(open)
 }
 
 // NeedsCoherentView reports whether an open with sharing refuses any other view. All handles of a gateway share a

@@ -17,10 +17,7 @@ import (
 
 // A read-only SQLite connection in WAL mode keeps its version of the database (F1) but shares the
 // log. After a checkpoint has moved pages from the log to the database, it would mix transactions.
-// So a reader of the database makes checkpoints report "busy", as a long read transaction does.
-//
-// A process that also has a writer keeps the descriptors of its closed connections. Its readers delay checkpoints
-// only while it has a read lock on the index, and move to the newest version when it takes one.
+// So it moves to the newest version at each read lock on the index, and checkpoints report "busy" during that lock.
 
 // sqliteDatabase locates the database of an index.
 type sqliteDatabase struct {
@@ -68,29 +65,28 @@ func (f *File) checkSQLiteLock(ctx context.Context, thread procfs.ThreadID, lock
 		return err
 	}
 	readers := evaluate(database, func() []*Handle {
-		return slices.DeleteFunc(slices.Clone(database.handles), func(h *Handle) bool { return !h.isReader })
+		return slices.DeleteFunc(slices.Clone(database.handles), func(h *Handle) bool { return !h.isSQLiteReaderLocked() })
 	})
 	if !isSQLiteCheckpointLock(lock) {
 		return f.checkSQLiteReaders(ctx, thread, readers)
 	}
 	for _, h := range readers {
-		if !evaluate(database, h.followCheckpointsLocked) || f.hasSQLiteReadLock(h.openerProcess) {
+		if f.hasSQLiteReadLock(h.openerProcess) {
 			return syscall.EAGAIN
 		}
 	}
 	return nil
 }
 
-// followCheckpointsLocked reports whether the reader h is View.checkpointFollower. It becomes that if it has its own
-// view, and is an SQLite connection of a process that also has a writable one.
-func (h *Handle) followCheckpointsLocked() bool {
+// isSQLiteReaderLocked reports whether h is a read-only connection. Each locks the database before the index.
+func (h *Handle) isSQLiteReaderLocked() bool {
 	for _, held := range h.file.locks {
-		if held.extendsToHandleLocked(h) && slices.ContainsFunc(held.handles, (*Handle).IsWritable) &&
-			len(h.view.handles) == 1 {
-			h.view.checkpointFollower = h
+		if h.isReader && held.isSQLiteConnectionLocked(h) && (held.process == 0 || held.extendsToHandleLocked(h) ||
+			slices.Contains(held.handles, h)) {
+			return true
 		}
 	}
-	return h.view.checkpointFollower == h
+	return false
 }
 
 // hasSQLiteReadLock reports whether process may be in a read transaction of the index f.
@@ -107,8 +103,8 @@ func (f *File) hasSQLiteReadLock(process procfs.ThreadID) bool {
 	return false
 }
 
-// checkSQLiteReaders fails if the process of thread has a reader that misses a checkpoint: one
-// that was running at its open, or on another mount.
+// checkSQLiteReaders moves the readers of the process of thread past the last checkpoint. It fails with EAGAIN while one
+// is running.
 func (f *File) checkSQLiteReaders(ctx context.Context, thread procfs.ThreadID, readers []*Handle) error {
 	readers = slices.DeleteFunc(readers, func(h *Handle) bool { return procfs.AreSeparateProcesses(thread, h.opener) })
 	if len(readers) == 0 {
@@ -124,10 +120,7 @@ func (f *File) checkSQLiteReaders(ctx context.Context, thread procfs.ThreadID, r
 		if !evaluate(h.file, h.hasStaleContentLocked) {
 			continue
 		}
-		if !evaluate(h.file, func() bool { return h.view.checkpointFollower == h }) {
-			return syscall.ESTALE
-		}
-		if err := h.refreshLockedReader(ctx); err != nil {
+		if err := h.refreshLockedReader(ctx); err != nil && !h.isClosing.Load() {
 			return err
 		}
 	}

@@ -36,7 +36,8 @@ func (e *execution) checkWritingMount(inode *shardpb.InodeRecord, request *names
 		return nil
 	}
 	probe := namespacepb.NewLockProbe(namespacepb.LockClass_LOCK_CLASS_MOUNT)
-	if holder := e.machine.FindLockConflict(getNumber(inode), probe); holder != nil && holder.Session != uint64(e.session) {
+	holder := e.machine.FindLockConflict(getNumber(inode), probe)
+	if holder != nil && holder.Session != uint64(e.session) {
 		return fserr.FromErrno(syscall.EBUSY)
 	}
 	return nil
