@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"syscall"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -16,19 +16,9 @@ import (
 
 var errDatabaseExists = errors.New("its database exists and may be newer; restore this file by its own path if not")
 
-// cutJournalSuffix returns the name of the database to which the file name belongs.
-func cutJournalSuffix(name string) (databaseName string, isJournal bool) {
-	for _, suffix := range []string{"-journal", "-wal", "-shm"} {
-		if databaseName, isJournal = strings.CutSuffix(name, suffix); isJournal {
-			return databaseName, databaseName != ""
-		}
-	}
-	return "", false
-}
-
 // isTransactionEnd reports whether a database made the removal, which is then no deletion to undo.
 func (r removal) isTransactionEnd() bool {
-	_, isJournal := cutJournalSuffix(r.path.String())
+	_, isJournal := applications.CutSQLiteSuffix(r.path.String())
 	return isJournal && r.isTemporary
 }
 
@@ -38,7 +28,7 @@ func (t *treeRestore) rejectOldJournals(
 ) []*namespacepb.NameSpan {
 	return slices.DeleteFunc(spans, func(span *namespacepb.NameSpan) bool {
 		name := string(span.Name)
-		databaseName, isJournal := cutJournalSuffix(name)
+		databaseName, isJournal := applications.CutSQLiteSuffix(name)
 		// A directory that a dry run would create has no state.
 		if !isJournal || span.Entry.IsDirectory() || destination.state.InodeState == nil {
 			return false

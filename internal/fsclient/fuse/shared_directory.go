@@ -34,6 +34,11 @@ func (fs *fileSystem) listAncestors(directory *kernelNode) iter.Seq[*openfile.Fi
 			}
 			n = at.parent
 		}
+		for _, file := range fs.rootAncestors {
+			if !yield(file) {
+				return
+			}
+		}
 	}
 }
 
