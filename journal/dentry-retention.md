@@ -45,6 +45,9 @@ Wrong guesses:
   gets the node. One that may have been sent before the move gets `EINTR`.
 - Replying `ESTALE` once for a wrong `..`. The kernel repeats a failed revalidation in the same parent, and that second LOOKUP succeeded,
   because the dentry had moved. `wasAncestor` remembers the former parent.
+- Trusting the name in a LOOKUP. On Linux 6.1, one run found the old path 6 times after a rename. There and on 6.12, `fuse_lookup_init` keeps a pointer
+  to `d_name`, so a request that is queued during the move arrives with the new name. We took that as the cause, without a trace. `findMoveDuringLookup`
+  compares such a request with the caller's path. An uninspected call can still follow the old name during the move, or detach the mounts.
 - Two exchanged directories wait for each other's names. One now moves to a hidden name first.
 
 ## Cost

@@ -3,7 +3,9 @@ package fuse
 import (
 	"errors"
 	"slices"
+	"strings"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -74,6 +76,9 @@ func (fs *fileSystem) keepDentry(
 func (fs *fileSystem) moveDisplacedDirectory(
 	ctx *requestContext, header *fuse.InHeader, at dentryKey, state metaclient.State, readErr error, out *fuse.EntryOut,
 ) (_ fuse.Status, isAnswered bool) {
+	if former, move := fs.findMoveDuringLookup(ctx, at); move != nil {
+		return fs.replyAfterMove(ctx, header, former, move, move.startTime, out)
+	}
 	if readErr != nil && !errors.Is(readErr, syscall.ENOENT) {
 		return fuse.OK, false
 	}
@@ -86,23 +91,46 @@ func (fs *fileSystem) moveDisplacedDirectory(
 		case err != nil:
 			return fs.toStatus(err), true
 		case fs.hasMounts(at) || fs.hasWorkingDirectory(directory):
-			return fs.replyAfterMove(ctx, header, at, fs.startMove(directory, at), out)
+			return fs.replyAfterMove(ctx, header, at, fs.startMove(directory, at), ctx.startTime, out)
 		}
 	}
 	switch move := fs.moves.findMove(at); {
 	case move == nil || move.node.inode.number == current:
 	case move.mayFollow(ctx.id): // The request may revalidate the dentry that has moved since.
-		return fs.replyAfterMove(ctx, header, at, move, out)
+		return fs.replyAfterMove(ctx, header, at, move, ctx.startTime, out)
 	case move.hasFailed() && fs.hasMounts(at):
-		return fs.replyAfterMove(ctx, header, at, fs.startMove(move.node, at), out)
+		return fs.replyAfterMove(ctx, header, at, fs.startMove(move.node, at), ctx.startTime, out)
 	}
 	return fuse.OK, false
 }
 
+// findMoveDuringLookup returns the move that has changed the name of a LOOKUP, and the dentry key that its caller
+// meant, or nil. Older kernels copy the name from the dentry only when the mount reads the request.
+func (fs *fileSystem) findMoveDuringLookup(ctx *requestContext, at dentryKey) (dentryKey, *dentryMove) {
+	if fs.moves.byFormerKey.size.Load() == 0 {
+		return dentryKey{}, nil
+	}
+	for former, move := range fs.moves.byFormerKey.All {
+		if at == former || !move.mayFollow(ctx.id) || move.replyTime.Load() == nil ||
+			at.parent != former.parent && at != *move.node.dentryKey.Load() {
+			continue
+		}
+		var names []string
+		for _, walk := range systemcall.Wait(int(ctx.thread)).ReadWalks() {
+			names = append(names, strings.Split(walk.Path, "/")...)
+		}
+		if slices.Contains(names, former.name) && !slices.Contains(names, at.name) {
+			return former, move
+		}
+	}
+	return dentryKey{}, nil
+}
+
 // replyAfterMove answers a LOOKUP of the dentry key that move leaves. If isAnswered is false, the kernel may drop the
-// dentry, which has no mounts. The move then adds it to the tree again.
+// dentry, which has no mounts. The move then adds it to the tree again. The caller had found the dentry by lookupTime.
 func (fs *fileSystem) replyAfterMove(
-	ctx *requestContext, header *fuse.InHeader, at dentryKey, move *dentryMove, out *fuse.EntryOut,
+	ctx *requestContext, header *fuse.InHeader, at dentryKey, move *dentryMove, lookupTime time.Time,
+	out *fuse.EntryOut,
 ) (_ fuse.Status, isAnswered bool) {
 	call := systemcall.Wait(int(ctx.thread))
 	canWait := !call.MayLockParentOf(at.name) && fs.moves.findHelperNode(ctx.thread) == nil
@@ -114,7 +142,7 @@ func (fs *fileSystem) replyAfterMove(
 		return fuse.OK, false
 	}
 	// ESTALE makes the kernel repeat the path walk. A later LOOKUP that got the node could move the dentry back.
-	if canWait && move.waitForSuccess(ctx) && move.certainlyFollows(ctx.startTime) && canDefer() {
+	if canWait && move.waitForSuccess(ctx) && move.certainlyFollows(lookupTime) && canDefer() {
 		return fs.deferError(header, call, move.node, fuse.Status(syscall.ESTALE), out), true
 	}
 	if hasMounts && (move.hasFailed() || move.followsFailure) { // A program may repeat its call forever after EINTR.
