@@ -33,10 +33,10 @@ test-cluster:
 
 # Emulation takes about a minute per test, so this runs those whose results depend most on the kernel.
 test-kernels:
-	scripts/run-kernel-tests "^($$(grep -v '^#' test/kernel-tests.txt | paste -s -d '|'))$$"
+	TEST_LIST=test/kernel-tests.txt $(MAKE) test-kernels-all
 
 test-kernels-all:
-	scripts/run-kernel-tests '^Test'
+	GUEST_KERNEL="6.1 6.12" scripts/run-cluster-tests ./test/contract ./test/posix
 
 lint: $(GOLANGCI_LINT)
 	go vet $(PACKAGES)
