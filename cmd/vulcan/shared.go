@@ -103,7 +103,8 @@ func findMarkedAncestor(directory string) (string, error) {
 func isInVulcanMount(directory string) bool {
 	var status unix.Stat_t
 	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse.vulcan"))
-	return err == nil && unix.Stat(directory, &status) == nil && slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool {
-		return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) == status.Dev
-	})
+	return err == nil && unix.Stat(directory, &status) == nil &&
+		slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool {
+			return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) == status.Dev
+		})
 }

@@ -10,7 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 func TestSharedDirectories(t *testing.T) {
@@ -25,6 +28,7 @@ func TestSharedDirectories(t *testing.T) {
 		testSharedFileStaysSharedWhileOpen,
 		testSharedMarkIncludesAnEarlierReadWriteOpen,
 		testSharedCommand,
+		testPostgresServerStartsInASharedDirectory,
 	)
 }
 
@@ -241,4 +245,23 @@ func TestSharedFileOfAStoppingMount(t *testing.T) {
 	writer.requireLine("saved")
 	appendToFile(t, f.a+"/file", "B")
 	require.Equal(t, "AAAB", loadFile(t, f.b+"/file"))
+}
+
+func testPostgresServerStartsInASharedDirectory(t *testing.T, f fixture) {
+	f.markShared(t)
+	testPostgresServerIsKnownByItsPIDFile(t, f)
+}
+
+func TestSharedMarkAboveTheRootOfAMount(t *testing.T) {
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{StorageCount: 3, MountCount: 2}))
+	f.markShared(t)
+	require.NoError(t, os.Mkdir(f.b+"/child", 0o755))
+	node := f.getMountNode(0)
+	require.NoError(t, f.Down([]localcluster.Node{node}))
+	file, err := config.Load(f.GetConfigPath(node))
+	require.NoError(t, err)
+	file.Mount.Subdirectory = "/" + filepath.Base(f.a) + "/child"
+	require.NoError(t, file.Save(f.GetConfigPath(node)))
+	f.StartStoppedNodes()
+	require.True(t, seesUnsavedOverwrite(t, f.Mounts[0]+"/file", f.Mounts[0]+"/file"))
 }

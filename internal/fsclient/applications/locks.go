@@ -56,5 +56,6 @@ func FindLockRule(name string, lock *namespacepb.Lock) *LockRule {
 
 // IsSQLiteIndexLock reports whether lock on a file called name is one that SQLite takes on an index.
 func IsSQLiteIndexLock(name string, lock *namespacepb.Lock) bool {
-	return strings.HasSuffix(name, SQLiteIndexSuffix) && lock.Start >= SQLiteFirstLockByte && lock.End <= SQLiteAttachByte
+	return strings.HasSuffix(name, SQLiteIndexSuffix) &&
+		lock.Start >= SQLiteFirstLockByte && lock.End <= SQLiteAttachByte
 }

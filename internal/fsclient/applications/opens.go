@@ -62,7 +62,8 @@ var openRules = []struct {
 	// SQLite in WAL mode. The connections share the working copy of the database itself through their fcntl locks.
 	{SharedAfterLock, func(o Open) bool {
 		databaseName, isFound := CutSQLiteSuffix(o.Name)
-		return o.IsUpdate && isFound && !strings.HasSuffix(o.Name, SQLiteJournalSuffix) && o.IsSiblingOpen(databaseName)
+		return o.IsUpdate && isFound && !strings.HasSuffix(o.Name, SQLiteJournalSuffix) &&
+			o.IsSiblingOpen(databaseName)
 	}},
 	// LMDB's lock file, and then its data file.
 	{SharedAfterLock, func(o Open) bool {
@@ -70,8 +71,8 @@ var openRules = []struct {
 			(o.Name == lmdbLockName || strings.HasSuffix(o.Name, lmdbLockSuffix) && o.HasMagic(LMDBLockMagic))
 	}},
 	{SharedWithoutClaim, func(o Open) bool {
-		return o.IsUpdate &&
-			(o.Name == lmdbDataName && o.HasClaimedSibling(lmdbLockName, "") || o.HasClaimedSibling(o.Name, lmdbLockSuffix))
+		return o.IsUpdate && (o.Name == lmdbDataName && o.HasClaimedSibling(lmdbLockName, "") ||
+			o.HasClaimedSibling(o.Name, lmdbLockSuffix))
 	}},
 	// TDB. Its LockRule finds the databases with other names.
 	{SharedAfterLock, func(o Open) bool {

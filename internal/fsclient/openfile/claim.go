@@ -187,7 +187,7 @@ func (h *Handle) joinDatabaseView() error {
 func (f *File) acquireClaim(ctx context.Context) (isNew bool, _ error) {
 	if held := f.getHeldLock(mountOwner); held != nil {
 		if held.session < f.table.client.Session.ID() {
-			return false, f.refuseClaim("other processes have used it since before a session expired; close it in those")
+			return false, f.refuseClaim("other processes opened it before a session expired; close it in those")
 		}
 		return false, nil
 	}
