@@ -21,3 +21,5 @@ reaches a file system in three ways:
   cache, `fuse_get_cache_mask` makes the kernel ignore the sizes that the mount reports, so it would miss other mounts' saves.
 - `fuse_writepages` sends dirty pages, so the mount could keep one dirty as a signal. But `fuse_writepages_fill` ends the page's writeback once it has
   copied it, so `wait_sb_inodes` does not wait for the reply. An error in that reply comes too late as well.
+
+The proof does not cover root's mounts on kernels that send SYNCFS to `fuseblk` but lack `FUSE_HAS_SYNCFS`, such as 7.3.

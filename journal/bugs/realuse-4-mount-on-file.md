@@ -16,3 +16,13 @@ other readers, which breaks whole versions.
 **Cost:** One read of the mount table for each change of node by a caller in another mount namespace.
 
 **Test:** `TestKernelIdentity/MountOnAFile*`, of which `MountOnAFileAfterASaveFromAnotherNamespace` is expected to fail.
+
+**Failed attempt:** Always keeping the node, and serving outside opens like those of a bind-mounted file. Beside a reader of the old version,
+`stat` then gave the old size after a save, and a new reader got `ESTALE`. Three cases of `TestKernelIdentity` failed.
+
+## Proof of impossibility
+
+This covers a covered file that has a reader of an older version. That reader can map it, so a new reader or writer needs another inode under the
+same name, as [realuse-6](realuse-6-deleted-suffix.md) shows. `lookup_fast` replaces a dentry only through `d_invalidate`, which calls `detach_mounts`.
+So the mount can only detach the cover or refuse the open. It detaches, because a refusal would let any user with a mount namespace
+block a file for the whole machine. The proof does not cover a file without other opens.
