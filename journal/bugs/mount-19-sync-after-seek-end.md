@@ -5,5 +5,5 @@
 - **Cause:** both needed a preview, which a positional write past another writer's version does not get, because it may begin a backward rewrite.
 - **Fix:** both also save a writer whose every change since a `SEEK_END` has begun at the end of the file. That save never replaces a version that the writer has missed.
 - **Rejected:** saving every extension, which published `0000AAAA` (`TestConfirmedSaves/ReaderSyncPublishesNoBackwardRewrite`).
-- **Remains:** a writer that reaches the end without `SEEK_END` sends the same requests as that rewriter, so only its own calls save it.
+- **Error:** a writer that reaches the end without `SEEK_END` sends the same requests as that rewriter, so only its own calls save it. `sync FILE` then gives `EIO`.
 - **Test:** `TestUnsavedExtensions/ReaderSyncSavesWriterAtTheEnd`, `TestLogThatIsWrittenAfterSeekEndIsSaved`.

@@ -17,6 +17,8 @@ var profiles = map[string]func(generator) program{
 	"LockedRanges":    generator.generateLockedRanges,
 	"LockingReaders":  generator.generateLockingReaders,
 	"FollowedAppends": generator.generateFollowedAppends,
+	"SharedAppends":   generator.generateSharedAppends,
+	"Resizes":         generator.generateAppendsAndResizes,
 	"Locks":           generator.generateLocks,
 }
 

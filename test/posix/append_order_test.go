@@ -124,19 +124,20 @@ func testUpdateBesideRewriteAndAppend(t *testing.T, f fixture) {
 		a, b := f.getPaths(name)
 		writers := []*os.File{appendAfterNewHeader(t, a), openFile(t, a, os.O_WRONLY)}
 		writeString(t, writers[1], "H")
-		require.NoError(t, writers[firstIndex].Close())
-		require.NoError(t, writers[1-firstIndex].Close())
-		require.Equal(t, "Head;row;", loadFile(t, b), name)
+		for _, index := range []int{firstIndex, 1 - firstIndex} {
+			require.ErrorIs(t, writers[index].Close(), []error{unix.EIO, nil}[index])
+		}
+		require.Equal(t, "H...;old-old;row;", loadFile(t, b), name)
 	}
 }
 
 func testSeekToEndAfterRewriteAndAppend(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	writer := appendAfterNewHeader(t, a)
-	require.EqualValues(t, len("head;row;"), seekFile(t, writer, io.SeekEnd))
+	require.EqualValues(t, len("head;"), seekFile(t, writer, io.SeekEnd))
 	writeString(t, writer, "end;")
-	require.NoError(t, writer.Close())
-	require.Equal(t, "head;row;end;", loadFile(t, b))
+	require.ErrorIs(t, writer.Close(), unix.EIO)
+	require.Equal(t, "h...;old-old;row;", loadFile(t, b))
 }
 
 func testAppendFollowsBinaryHeader(t *testing.T, f fixture) {

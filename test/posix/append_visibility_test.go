@@ -93,7 +93,7 @@ func testReaderSyncSavesWriterAtTheEnd(t *testing.T, f fixture) {
 		_, err := writer.Seek(int64(gapBytes), io.SeekEnd)
 		require.NoError(t, err)
 		writeString(t, writer, "second")
-		require.NoError(t, openFile(t, a, os.O_RDONLY).Sync())
+		require.ErrorIs(t, openFile(t, a, os.O_RDONLY).Sync(), []error{nil, unix.EIO}[gapBytes])
 		require.Equal(t, expected, loadFile(t, b))
 	}
 }

@@ -131,7 +131,7 @@ func testReaderSyncPublishesNoBackwardRewrite(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, "0000")
 	writeStringAt(t, openFile(t, a, os.O_WRONLY), "AAAA", 4)
-	require.NoError(t, openFile(t, a, os.O_RDONLY).Sync())
+	require.ErrorIs(t, openFile(t, a, os.O_RDONLY).Sync(), unix.EIO)
 	require.Equal(t, "0000", loadFile(t, b))
 }
 

@@ -99,6 +99,11 @@ func testWriteBeyondOwnEndFollowsUnsavedAppend(t *testing.T, f fixture) {
 		appender := openWithUnsavedAppend(t, a)
 		writeStringAt(t, writer, "end;", 9)
 		require.NoError(t, appender.Close())
+		if flags&os.O_TRUNC != 0 {
+			require.ErrorIs(t, writer.Close(), unix.EIO)
+			require.Equal(t, "head;row;", loadFile(t, b))
+			continue
+		}
 		require.NoError(t, writer.Close())
 		require.Equal(t, "HEAD;row;end;", loadFile(t, b), name)
 	}
@@ -260,7 +265,7 @@ func testLaterTruncationDeterminesSize(t *testing.T, f fixture) {
 	}
 	require.Equal(t, "0123", truncateTwice(6))
 	require.Equal(t, "0123", truncateTwice(20))
-	expectOutcome(t, "truncation-beside-extension", "01\x00\x00", "01", truncateTwice(2))
+	require.Equal(t, "01\x00\x00", truncateTwice(2))
 }
 
 func testAllocationByAnAppenderKeepsAnotherAppend(t *testing.T, f fixture) {
@@ -290,9 +295,9 @@ func testUpdateByAnAppenderKeepsClosedAppend(t *testing.T, f fixture) {
 			require.NoError(t, other.Close())
 			require.NoError(t, update(int(updater.Fd())))
 			require.NoError(t, updater.Close())
-			if otherPath == a && expected[0] == 0 {
-				// On one mount, a hole punch keeps the order of the writes.
-				require.Equal(t, "\x00ead;row;other;", loadFile(t, b))
+			if otherPath == a {
+				// The appends of one mount keep the order of their calls.
+				require.Equal(t, strings.Replace(expected, "other;row;", "row;other;", 1), loadFile(t, b))
 				continue
 			}
 			require.Equal(t, expected, loadFile(t, b))
@@ -344,7 +349,7 @@ func testTruncationRemovesUnsavedExtension(t *testing.T, f fixture) {
 	require.NoError(t, truncator.Truncate(5))
 	require.NoError(t, allocator.Close())
 	require.NoError(t, truncator.Close())
-	expectOutcome(t, "truncation-beside-extension", "head;", "head;\x00", loadFile(t, b))
+	require.Equal(t, "head;", loadFile(t, b))
 }
 
 func testTruncationDoesNotPadAnotherRewrite(t *testing.T, f fixture) {
@@ -399,8 +404,8 @@ func testPaddedAppendBesideRewriteIsKept(t *testing.T, f fixture) {
 	require.NoError(t, appender.Truncate(4))
 	writeString(t, appender, "row;")
 	require.NoError(t, appender.Close())
-	require.NoError(t, writer.Close())
-	require.Equal(t, "H;\x00\x00row;", loadFile(t, b))
+	require.ErrorIs(t, writer.Close(), unix.EIO)
+	require.Equal(t, "old\x00row;", loadFile(t, b))
 }
 
 func testSizedNewFileKeepsConcurrentAppends(t *testing.T, f fixture) {
@@ -474,7 +479,7 @@ func testAppenderTrimsToItsRecordAfterClosedAppend(t *testing.T, f fixture) {
 	require.NoError(t, unix.Fallocate(int(appender.Fd()), 0, 0, 20))
 	require.NoError(t, appender.Truncate(int64(len("head;first;"))))
 	require.NoError(t, appender.Close())
-	expectOutcome(t, "extents-3", "head;first;", "head;row;fi", loadFile(t, b))
+	require.Equal(t, "head;first;", loadFile(t, b))
 }
 
 func testAppendBesideExtensionAndWrite(t *testing.T, f fixture) {
@@ -489,12 +494,13 @@ func testAppendBesideExtensionAndWrite(t *testing.T, f fixture) {
 		if offset < 5 {
 			first, last = extender, writer
 		}
-		require.NoError(t, first.Close())
-		require.NoError(t, last.Close())
+		expectedErrors := map[*os.File]error{writer: unix.EIO}
+		require.ErrorIs(t, first.Close(), expectedErrors[first])
+		require.ErrorIs(t, last.Close(), expectedErrors[last])
 		return loadFile(t, b)
 	}
-	require.Equal(t, "old\x00\x00\x80\x00;row;", runWriters(5))
-	require.Equal(t, "old\x00\x80\x00;row;", runWriters(4))
+	require.Equal(t, "old\x00\x00row;", runWriters(5))
+	require.Equal(t, "old\x00\x00row;", runWriters(4))
 }
 
 func testTruncationPrecedesTwoExtensions(t *testing.T, f fixture) {
@@ -530,9 +536,9 @@ func testAppendBesideTwoWritesPastTheEnd(t *testing.T, f fixture) {
 	writeStringAt(t, first, "1;", 3)
 	writeStringAt(t, second, "2;", 5)
 	require.NoError(t, openWithUnsavedAppend(t, a).Close())
-	require.NoError(t, first.Close())
-	require.NoError(t, second.Close())
-	expectOutcome(t, "extents-4", "old1;2;row;", "old\x00\x002;", loadFile(t, b))
+	require.ErrorIs(t, first.Close(), unix.EIO)
+	require.ErrorIs(t, second.Close(), unix.EIO)
+	require.Equal(t, "oldrow;", loadFile(t, b))
 }
 
 func testWriteDoesNotRestoreTruncatedExtension(t *testing.T, f fixture) {
@@ -553,7 +559,7 @@ func testRedirectedOutputsKeepTheirOrder(t *testing.T, f fixture) {
 	a, b := f.getPaths("log")
 	const script = `python3 -c 'import os; [os.write(1 + i % 2, b"%d;" % i) for i in range(5)]' >> "$0" 2>> "$0"`
 	require.NoError(t, exec.CommandContext(t.Context(), "sh", "-c", script, a).Run())
-	expectOutcome(t, "redirected-output-order", "0;1;2;3;4;", "0;2;4;1;3;", loadFile(t, b))
+	require.Equal(t, "0;1;2;3;4;", loadFile(t, b))
 }
 
 func testAppendsAfterTwoTruncationsAreKept(t *testing.T, f fixture) {

@@ -77,8 +77,8 @@ func testUninspectedAppendFlagKeepsOtherAppends(t *testing.T, f fixture) {
 	file := openFile(t, a, os.O_WRONLY|os.O_CREATE)
 	writeWithAIO(t, file, "flag;", unix.RWF_APPEND)
 	appendToFile(t, b, "other;")
-	require.NoError(t, file.Close())
-	expectOutcome(t, "uninspected-appends", "other;flag;", "flag;", loadFile(t, b))
+	require.ErrorIs(t, file.Close(), unix.EIO)
+	require.Equal(t, "other;", loadFile(t, b))
 }
 
 func testUninspectedLargeAppendStaysContiguous(t *testing.T, f fixture) {
@@ -112,5 +112,5 @@ signal.pause()`)
 		require.NoError(t, unix.Prlimit(processID, unix.RLIMIT_FSIZE, unlimited, nil))
 	})
 	writer.requireLine("4")
-	expectOutcome(t, "shortened-synchronous-append", "AAAA", "", loadFile(t, f.b+"/file"))
+	require.Equal(t, "AAAA", loadFile(t, f.b+"/file"))
 }

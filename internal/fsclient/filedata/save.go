@@ -126,10 +126,10 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	w.store.metrics.commits.Inc()
 	saved := successor.Version
 	w.reservation.recordCommit(saved)
-	// Another client's append moves this writer's bytes to higher offsets.
+	// Another client's append moves this writer's bytes to higher offsets, in its readers too.
 	keepsBytes := plan.parentID == w.version.ID
 	if plan.isAppend {
-		keepsBytes = saved.Extends(w.version) && saved.Size == plan.size
+		keepsBytes = saved.Extends(w.version)
 	}
 	if plan.parentID != w.version.ID {
 		w.keepReplacedContentLocked()

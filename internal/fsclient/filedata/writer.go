@@ -98,8 +98,6 @@ type Status struct {
 	HasOnlyTruncation bool
 	// HasOnlyExtension is set if the changes only add a hole to the end of Base.
 	HasOnlyExtension bool
-	// HasOnlyPunches is set if the changes only zero ranges of Base.
-	HasOnlyPunches bool
 	// HasFailed is set if the changes can no longer be saved.
 	HasFailed bool
 }
@@ -121,7 +119,6 @@ func (w *Writer) GetStatus() Status {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	c := &w.content
-	keepsSize := c.size == c.keepSize && c.size == w.version.Size
 	isPrefix := c.size == c.keepSize && c.size < w.version.Size && c.overlay.dataBytes == 0
 	return Status{
 		Base:                w.version,
@@ -134,7 +131,6 @@ func (w *Writer) GetStatus() Status {
 		HasPositionalChange: w.changes.hasPositionalChange,
 		HasOnlyTruncation:   w.changes.isDirty && (w.content.size == 0 || isPrefix),
 		HasOnlyExtension:    !w.changes.overwritesBase && c.size > w.version.Size && c.overlay.dataBytes == 0,
-		HasOnlyPunches:      w.changes.overwritesBase && keepsSize && c.overlay.dataBytes == 0,
 	}
 }
 
@@ -317,7 +313,7 @@ func (w *Writer) resetLocked(version *openVersion, keepsBytes bool) {
 
 // OpenReader returns a reader of the working copy that grows with it for as
 // long as it is only extended, and never sees a later overwrite (F5). The
-// reader may outlive the writer.
+// reader may outlive the writer. Unsaved appends move in it if their save follows another client's.
 func (w *Writer) OpenReader() *Reader {
 	w.mu.Lock()
 	defer w.mu.Unlock()

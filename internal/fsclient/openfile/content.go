@@ -23,7 +23,7 @@ type content struct {
 // grow (F5). An overwrite or a save ends it.
 type preview struct {
 	source *workingCopy
-	// savedID is the version that has exactly the preview's final bytes, or 0.
+	// savedID is the version that begins with all that the preview's readers can have read, or 0.
 	savedID uint64
 }
 
@@ -71,8 +71,7 @@ func (w *workingCopy) hasCurrentChangesLocked() bool {
 }
 
 func (w *workingCopy) isPreviewedLocked() bool {
-	return w.file.table.cache != nil && w.hasCurrentChangesLocked() && isExtensionVisible(w.status, w.savedID) &&
-		(w.status.HasPositionalChange || w.file.canPreviewAppendsLocked())
+	return w.file.table.cache != nil && w.hasCurrentChangesLocked() && isExtensionVisible(w.status, w.savedID)
 }
 
 // getContentLocked returns the bytes of a dirty copy.
@@ -81,6 +80,10 @@ func (w *workingCopy) getContentLocked() content {
 		w.preview = &preview{source: w}
 	}
 	attributes := w.getAttributesLocked() // It updates w.base.
+	if count := w.countIncompleteBytesLocked(); count > 0 {
+		attributes = attributes.CloneVT()
+		attributes.Size -= uint64(count)
+	}
 	return content{state: w.base, preview: w.preview, attributes: attributes}
 }
 

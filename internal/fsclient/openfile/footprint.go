@@ -26,14 +26,8 @@ type footprint struct {
 	hasUnsavedTruncation   bool
 	// minSizes has the sizes that edits have required, by descending offset and ascending sequence. Snapshots omit it.
 	minSizes []sequencedOffset
-	// hasAppend is set for saves of O_APPEND writes. hasNoResize is set if all other saves kept the size,
-	// and changed no byte from updateEnd on.
-	hasAppend, hasNoResize bool
-	updateEnd              int64
-	// extendedSize is 0 unless the last save has only extended the version extendedID to that size, by a hole. The
-	// appends that it had missed follow that hole.
-	extendedSize int64
-	extendedID   uint64
+	// hasAppend is set for saves of O_APPEND writes.
+	hasAppend bool
 	// isIncomplete is set if entries beyond maxFootprintEntries were dropped.
 	isIncomplete bool
 }
@@ -116,13 +110,6 @@ func (p *footprint) getSizeAfter(truncation sequencedOffset) int64 {
 	return max(truncation.offset, sizes[index].offset)
 }
 
-// recordExtension precedes the merge and the save of the changes of status.
-func (p *footprint) recordExtension(status filedata.Status) {
-	if p.extendedID, p.extendedSize = status.Base.ID, 0; status.HasOnlyExtension {
-		p.extendedSize = status.Size
-	}
-}
-
 // limitEntries returns the part of list that p keeps.
 func limitEntries[List ~[]Entry, Entry any](p *footprint, list List) List {
 	p.isIncomplete = p.isIncomplete || len(list) > maxFootprintEntries
@@ -142,7 +129,7 @@ func (p *footprint) getWrittenRanges() filedata.RangeSet {
 func uniteFootprints(a, b *footprint) *footprint {
 	written := filedata.UniteRanges(a.getWrittenRanges(), b.getWrittenRanges())
 	union := &footprint{hasAppend: a.hasAppend || b.hasAppend, isIncomplete: a.isIncomplete || b.isIncomplete}
-	union.hasNoResize, union.updateEnd = a.hasNoResize && b.hasNoResize, max(a.updateEnd, b.updateEnd)
+
 	union.written = limitEntries(union, written)
 	for _, end := range sortBySequence(a.writeEnds, b.writeEnds) {
 		union.addWriteEnd(end.offset, end.sequence)

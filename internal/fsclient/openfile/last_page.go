@@ -61,6 +61,12 @@ func (v *View) recordMissingPages(offset, length int64) {
 
 // readContentPages is ReadPages for pages that show the view's content.
 func (h *Handle) readContentPages(ctx context.Context, buffer []byte, offset int64) (filedata.BorrowedBytes, error) {
+	return h.borrowFixedBytes(ctx, offset, func() (filedata.BorrowedBytes, error) {
+		return h.readAndRecordPadding(ctx, buffer, offset)
+	})
+}
+
+func (h *Handle) readAndRecordPadding(ctx context.Context, buffer []byte, offset int64) (filedata.BorrowedBytes, error) {
 	f, v := h.file, h.view
 	v.recordMissingPages(offset, int64(len(buffer)))
 	for {
@@ -148,8 +154,14 @@ func (v *View) overwritePadding(ctx context.Context, offset, size int64) error {
 		return nil
 	}
 	data := make([]byte, end-offset)
-	if count, err := reader.ReadAt(ctx, data, offset); count < len(data) {
-		return cmp.Or(err, io.ErrUnexpectedEOF) // The reader may have been replaced.
+	err := v.readFixedBytes(ctx, func() (int64, error) {
+		if count, err := reader.ReadAt(ctx, data, offset); count < len(data) {
+			return 0, cmp.Or(err, io.ErrUnexpectedEOF) // The reader may have been replaced.
+		}
+		return end, nil
+	})
+	if err != nil {
+		return err
 	}
 	return f.table.cache.WritePage(ctx, v.ID, offset, data, func() {
 		f.mu.Lock()

@@ -2,9 +2,8 @@ package openfile
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
@@ -18,27 +17,54 @@ import (
 // appendPartTimeout is how long a save waits for the next request of an append, whose call may have failed.
 const appendPartTimeout = 10 * time.Second
 
-// partialAppend is an append whose further requests are expected.
+// CallPart is the position of a request in its system call.
+type CallPart uint8
+
+const (
+	// LastPart ends the call.
+	LastPart CallPart = iota
+	// InnerPart is followed by another request.
+	InnerPart
+	// UnknownPart may be either. Its call has ended once the kernel has released its lock of the inode.
+	UnknownPart
+)
+
+// partialAppend is an append that may have further requests.
 type partialAppend struct {
 	thread procfs.ThreadID
-	// length counts its bytes so far, which are the last of the working copy. File.mu guards it.
-	length int64
-	// done is closed when it no longer is workingCopy.partialAppend.
-	done chan struct{}
+	view   *View
+	// length counts its unsaved bytes, which are the last of the working copy. File.mu guards it and lastPart.
+	length   int64
+	lastPart CallPart
+	// done is closed when it no longer is workingCopy.partialAppend. probe closes awaited, and waits for the inode lock.
+	done, awaited chan struct{}
+	probe         sync.Once
 }
 
-// recordAppendPartLocked updates w.partialAppend after the edit c has added growth bytes.
-func (w *workingCopy) recordAppendPartLocked(c change, growth int64) {
-	if !c.expectsMoreParts || growth <= 0 || w.partialAppend != nil && w.partialAppend.thread != c.actor.Thread {
-		w.endPartialAppendLocked()
+// recordAppendPartLocked updates w.partialAppend after the edit c through view has added growth bytes.
+func (w *workingCopy) recordAppendPartLocked(c change, view *View, growth int64) {
+	if c.isWriteback {
+		return
 	}
-	if !c.expectsMoreParts || growth <= 0 {
+	if c.part == LastPart || growth <= 0 {
+		w.endPartialAppendLocked()
 		return
 	}
 	if w.partialAppend == nil {
-		w.partialAppend = &partialAppend{thread: c.actor.Thread, done: make(chan struct{})}
+		w.partialAppend = &partialAppend{
+			thread: c.actor.Thread, view: view, done: make(chan struct{}), awaited: make(chan struct{}),
+		}
 	}
 	w.partialAppend.length += growth
+	w.partialAppend.lastPart = c.part
+}
+
+// countIncompleteBytesLocked returns how many final bytes of w belong to a call that is known not to have returned.
+func (w *workingCopy) countIncompleteBytesLocked() int64 {
+	if partial := w.partialAppend; partial != nil && partial.lastPart == InnerPart {
+		return partial.length
+	}
+	return 0
 }
 
 func (w *workingCopy) endPartialAppendLocked() {
@@ -62,61 +88,76 @@ func (w *workingCopy) isAppendingLocked(thread procfs.ThreadID) bool {
 	return w.partialAppend != nil && w.partialAppend.thread == thread
 }
 
-// runningAppendError is the result of a step that must wait for the rest of another thread's append.
-type runningAppendError struct {
-	copy    *workingCopy
-	partial *partialAppend
-	// length is that of partial at the time of the step.
-	length int64
+// continuesAppend reports whether c is a further request of a partial append. It ends any other partial append of the
+// same thread or view, neither of which can be in two calls.
+func (h *Handle) continuesAppend(c change) (isContinued bool) {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	for _, w := range h.file.copies {
+		switch partial := w.partialAppend; {
+		case partial == nil:
+		case c.isAppend && w == h.copy && partial.view == h.view && partial.thread == c.actor.Thread:
+			isContinued = true
+		case partial.view == h.view || partial.thread == c.actor.Thread && partial.thread != 0:
+			w.endPartialAppendLocked()
+		}
+	}
+	return isContinued
 }
 
-func (e *runningAppendError) Error() string {
-	return fmt.Sprintf("thread %d is appending to inode %d", e.partial.thread, e.copy.file.number)
+// lockAppends locks appendMu, so that no append can begin, and waits for the partial appends of all copies.
+func (f *File) lockAppends(ctx context.Context) error {
+	if err := f.appendMu.lock(ctx); err != nil {
+		return err
+	}
+	for _, w := range f.listOtherCopies(nil, func(w *workingCopy) bool { return w.partialAppend != nil }) {
+		if err := w.waitForRunningAppend(ctx); err != nil {
+			f.appendMu.unlock()
+			return err
+		}
+	}
+	return nil
 }
 
-// checkRunningAppend returns a runningAppendError if a thread other than thread is appending. The caller holds w.mu.
-func (w *workingCopy) checkRunningAppend(thread procfs.ThreadID) error {
-	w.file.mu.Lock()
-	defer w.file.mu.Unlock()
-	if w.partialAppend == nil || w.isAppendingLocked(thread) {
+// waitForRunningAppend waits for the end of the present partial append, unless the request ctx may belong to it. It ends
+// one whose thread has exited, or that makes no progress. The caller does not hold w.mu.
+func (w *workingCopy) waitForRunningAppend(ctx context.Context) error {
+	f := w.file
+	partial := evaluate(f, func() *partialAppend { return w.partialAppend })
+	if partial == nil || f.table.cache.MayHoldInodeLock(ctx, partial.view.ID) {
 		return nil
 	}
-	return &runningAppendError{w, w.partialAppend, w.partialAppend.length}
-}
-
-// runBetweenAppends repeats step after each runningAppendError, once that append has ended. The caller holds no mutex
-// that the append needs.
-func runBetweenAppends(ctx context.Context, step func() error) error {
-	for {
-		err := step()
-		running, isRunning := errors.AsType[*runningAppendError](err)
-		if !isRunning {
-			return err
-		}
-		if err := running.waitForEnd(ctx); err != nil {
-			return err
+	endAppend := func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if w.partialAppend == partial {
+			w.endPartialAppendLocked()
 		}
 	}
-}
-
-// waitForEnd waits for the append. It ends one whose thread has exited, or that has made no progress.
-func (e *runningAppendError) waitForEnd(ctx context.Context) error {
-	deadline := time.Now().Add(appendPartTimeout)
-	for time.Now().Before(deadline) && !procfs.HasExited(e.partial.thread) {
+	var idleTime time.Duration
+	for previousLength := int64(0); ; idleTime += CloseDelay {
+		f.mu.Lock()
+		if partial.lastPart == UnknownPart {
+			partial.probe.Do(func() {
+				close(partial.awaited)
+				go f.table.cache.WaitForInodeLock(partial.view.ID, endAppend)
+			})
+		}
+		if partial.length != previousLength || partial.view.isAppending.Load() {
+			previousLength, idleTime = partial.length, 0
+		}
+		f.mu.Unlock()
+		if idleTime > appendPartTimeout || partial.thread != 0 && procfs.HasExited(partial.thread) {
+			endAppend()
+		}
 		select {
-		case <-e.partial.done:
+		case <-partial.done:
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(CloseDelay):
 		}
 	}
-	e.copy.file.mu.Lock()
-	defer e.copy.file.mu.Unlock()
-	if e.copy.partialAppend == e.partial && e.partial.length == e.length {
-		e.copy.endPartialAppendLocked()
-	}
-	return nil
 }
 
 // saveCompletedCallsOfOthers runs saveCompletedCalls for the result of listOtherCopies. The writers' own calls report
@@ -138,37 +179,26 @@ func (f *File) saveCompletedCallsOfOthers(ctx context.Context, h *Handle, isSele
 func (w *workingCopy) saveCompletedCalls(ctx context.Context, isNeededLocked func() bool) error {
 	f := w.file
 	awaited := evaluate(f, func() *partialAppend { return w.partialAppend })
-	for {
-		var previousLength int64
-		if awaited != nil {
-			previousLength = evaluate(f, func() int64 { return awaited.length })
-			select {
-			case <-awaited.done:
-			case <-time.After(appendPartTimeout):
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		isRunning := false
-		err := w.runIfOpen(ctx, func() error {
-			f.mu.Lock()
-			partial, isNeeded, hasOnlyAppends := w.partialAppend, isNeededLocked(), w.hasOnlyAppendsLocked()
-			growth := w.status.Size - w.status.Base.Size
-			f.mu.Unlock()
-			// partial.length changes only while w.mu is held.
-			switch isRunning = partial != nil && partial == awaited && partial.length > previousLength; {
-			case isRunning || !isNeeded:
-				return nil
-			case partial == nil || partial == awaited || !hasOnlyAppends:
-				return w.save(ctx)
-			case partial.length < growth:
-				return w.commit(ctx, filedata.SaveOptions{UnsavedTailBytes: partial.length})
-			default:
-				return nil
-			}
-		})
-		if !isRunning {
+	if awaited != nil {
+		if err := w.waitForRunningAppend(ctx); err != nil {
 			return err
 		}
 	}
+	return w.runIfOpen(ctx, func() error {
+		f.mu.Lock()
+		partial, isNeeded, hasOnlyAppends := w.partialAppend, isNeededLocked(), w.hasOnlyAppendsLocked()
+		growth := w.status.Size - w.status.Base.Size
+		f.mu.Unlock()
+		// partial.length changes only while w.mu is held.
+		switch {
+		case !isNeeded:
+			return nil
+		case partial == nil || partial == awaited || !hasOnlyAppends:
+			return w.save(ctx)
+		case partial.length < growth:
+			return w.commit(ctx, filedata.SaveOptions{UnsavedTailBytes: partial.length})
+		default:
+			return nil
+		}
+	})
 }

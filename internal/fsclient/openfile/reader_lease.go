@@ -66,6 +66,13 @@ func (w *workingCopy) wasReadSinceLocked(timeNs int64) bool {
 
 func (f *File) observeGrowth(ctx context.Context, state metaclient.State) {
 	f.Observe(state)
+	if len(f.listOtherCopies(nil, (*workingCopy).hasHiddenAppendsLocked)) > 0 {
+		go func() { // The other client's save must not wait for this one.
+			ctx := context.WithoutCancel(ctx)
+			f.revealAppends(ctx)
+			f.SynchronizeViews(ctx)
+		}()
+	}
 	_ = f.advanceReaders(ctx) // A reader that cannot advance gets the error when it asks for the size.
 }
 

@@ -11,7 +11,7 @@ import (
 // permissions. For the client's writers of disjoint ranges it counts as a save of one of them (exception 3).
 // requestView is the view whose pages the kernel blocks during the call, or nil.
 func (f *File) Truncate(ctx context.Context, caller *namespacepb.Caller, size int64, requestView *View) error {
-	f.saveOtherAppends(ctx, nil)
+	f.saveCompletedCallsOfOthers(ctx, nil, (*workingCopy).hasSavableAppendsLocked)
 	if !f.table.isGateway {
 		_, _, err := f.commitTruncation(ctx, caller, size)
 		return err
@@ -51,6 +51,8 @@ func (f *File) commitTruncation(
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.observeLocked(state)
+		f.order.appendsAndResizes.addVersion(state.Version.GetNumber(), parentID)
+		f.order.resizedSize = size
 		f.recordLocalSaveLocked(state.Version.GetNumber(), parentID, changes)
 	}
 	truncated = result.ToState()
@@ -71,11 +73,8 @@ func (f *File) commitTruncation(
 // Truncate shortens or zero-extends the working copy.
 func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 	f := h.file
-	if size > h.GetSize() {
-		h.saveAppendsBeforeUpdate(ctx)
-	}
-	f.saveOtherAppends(ctx, h)
-	return h.edit(ctx, change{actor: actor, offset: size, blocksPages: true}, func(w *workingCopy) error {
+	truncation := change{actor: actor, offset: size, blocksPages: true, isResize: true, isTruncation: true}
+	return h.edit(ctx, truncation, func(w *workingCopy) error {
 		if err := w.prepareResize(ctx, size); err != nil {
 			return err
 		}
@@ -99,11 +98,8 @@ func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 // prepareResize gives w the bytes of other writers that a truncation to size must keep. The caller holds w.mu.
 func (w *workingCopy) prepareResize(ctx context.Context, size int64) error {
 	f := w.file
-	if size == 0 || f.table.cache == nil {
+	if status := w.writer.GetStatus(); size == 0 || f.table.cache == nil || status.Base.ID != 0 || status.Dirty {
 		return nil
-	}
-	if status := w.writer.GetStatus(); status.Base.ID != 0 || status.Dirty {
-		return w.catchUpAppends(ctx)
 	}
 	// On the empty version of a new file every size is an extension, which would merge with a longer version.
 	// A true extension stays there, so that its writes do not land on another writer's bytes.

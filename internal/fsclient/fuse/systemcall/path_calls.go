@@ -5,14 +5,10 @@ import "golang.org/x/sys/unix"
 // linkCalls has the calls that add a hard link.
 var linkCalls = map[uint64]bool{unix.SYS_LINKAT: true}
 
-// compatRenameCalls has the numbers of rename, renameat and renameat2 in i386 and 32-bit ARM programs.
-var compatRenameCalls = map[uint64]bool{38: true, 302: true, 353: true, 329: true, 382: true}
-
 // MayRename reports whether the call is a rename or is unknown.
 func (c Call) MayRename() bool {
-	const x32CallBit = 1 << 30
-	_, isRename := renamePathIndexes[c.number&^x32CallBit]
-	return isRename || compatRenameCalls[c.number] || c == Call{}
+	_, isRename := renamePathIndexes[c.number]
+	return isRename || c == Call{}
 }
 
 // IsLink reports whether the call is known to add a hard link.

@@ -9,13 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// A struct iovec of a 64-bit caller is an address and a length.
-	iovecBytes        = 16
-	iovecLengthOffset = 8
-	// maxIovecCount is the kernel's UIO_MAXIOV.
-	maxIovecCount = 1024
-)
+// maxIovecCount is the kernel's UIO_MAXIOV.
+const maxIovecCount = 1024
 
 // ReadWriteLength returns the number of bytes that a write or one of its variants is to
 // transfer. It returns 0 for any other call, and if the vector is unreadable.
@@ -39,6 +34,19 @@ func (c Call) IsWrittenByteReadable(offset uint64) bool {
 	return false
 }
 
+// CountWrittenPages returns how many pages the kernel pins for the data of a write from start to end. A page counts
+// once for each buffer in it.
+func (c Call) CountWrittenPages(start, end uint64) (count int) {
+	pageBytes, offset := uint64(os.Getpagesize()), uint64(0)
+	for _, buffer := range c.readWriteBuffers() {
+		if first, last := max(start, offset), min(end, offset+buffer.length); first < last {
+			count += int((buffer.address+last-offset-1)/pageBytes-(buffer.address+first-offset)/pageBytes) + 1
+		}
+		offset += buffer.length
+	}
+	return count
+}
+
 // writeBuffer is a range of the caller's memory.
 type writeBuffer struct {
 	address, length uint64
@@ -49,13 +57,18 @@ func (c Call) readWriteBuffers() (buffers []writeBuffer) {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
 		return []writeBuffer{{c.registers[1], c.registers[2]}}
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		vector := make([]byte, min(c.registers[2], maxIovecCount)*iovecBytes)
+		// A struct iovec is an address and a length.
+		wordBytes, decodeWord := 8, binary.NativeEndian.Uint64
+		if c.hasShortPointers {
+			wordBytes, decodeWord = 4, func(word []byte) uint64 { return uint64(binary.NativeEndian.Uint32(word)) }
+		}
+		iovecBytes := 2 * wordBytes
+		vector := make([]byte, int(min(c.registers[2], maxIovecCount))*iovecBytes)
 		if len(vector) == 0 || !c.readMemory(uintptr(c.registers[1]), vector) {
 			return nil
 		}
 		for iovec := range slices.Chunk(vector, iovecBytes) {
-			address, length := binary.NativeEndian.Uint64(iovec), binary.NativeEndian.Uint64(iovec[iovecLengthOffset:])
-			buffers = append(buffers, writeBuffer{address, length})
+			buffers = append(buffers, writeBuffer{decodeWord(iovec), decodeWord(iovec[wordBytes:])})
 		}
 	}
 	return buffers

@@ -1,0 +1,93 @@
+package openfile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+)
+
+// On the writer's mount an append is readable as soon as it returns (F5). But only its save determines its offset,
+// because another mount may append first, and a reader that had seen other bytes there could not follow the file.
+// So a preview gives readers only the size of unsaved appends, and the first read of their bytes saves them.
+
+func (w *workingCopy) hasOnlyAppendsLocked() bool {
+	return w.status.Dirty && !w.status.HasPositionalChange && w.isUsableLocked()
+}
+
+func (f *File) hasReadersLocked() bool { return slices.ContainsFunc(f.views, (*View).hasReadersLocked) }
+
+// hasHiddenAppendsLocked reports whether w has only appends, which the size that a new reader gets omits.
+func (w *workingCopy) hasHiddenAppendsLocked() bool {
+	if !w.hasOnlyAppendsLocked() || w.status.Size-w.status.Base.Size == w.countIncompleteBytesLocked() {
+		return false
+	}
+	preview := w.file.getContentLocked().preview
+	return preview == nil || preview.source != w
+}
+
+// revealAppends saves hidden appends, such as those that another mount's save has overtaken.
+func (f *File) revealAppends(ctx context.Context) {
+	f.saveCompletedCallsOfOthers(ctx, nil, (*workingCopy).hasHiddenAppendsLocked)
+}
+
+// getFixedSizeLocked returns the offset from which the reader of v may return unsaved appends.
+func (v *View) getFixedSizeLocked() int64 {
+	if preview := v.content.preview; preview != nil && !preview.source.status.HasPositionalChange {
+		return preview.source.status.Base.Size
+	}
+	return math.MaxInt64
+}
+
+// readFixedBytes calls read, which reads the content of v and returns the end of its result. If that may include unsaved
+// appends, it saves them and calls read again, while no append can begin.
+func (v *View) readFixedBytes(ctx context.Context, read func() (end int64, _ error)) error {
+	f := v.file
+	f.mu.Lock()
+	previous, fixedSize := v.content, v.getFixedSizeLocked()
+	f.mu.Unlock()
+	end, err := read()
+	preview := evaluate(f, func() *preview { return v.content.preview })
+	if err != nil || end <= fixedSize && (preview == previous.preview || end <= previous.getSize()) {
+		return err
+	}
+	saveCtx, cancel := f.limitSavesAtOpen(ctx)
+	defer cancel()
+	if f.appendMu.lock(saveCtx) == nil {
+		defer f.appendMu.unlock()
+		f.saveOtherAppends(saveCtx, nil)
+	}
+	if err := saveCtx.Err(); errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("read of inode %d: its appends were not saved within client.timeout: %w", f.number, syscall.EIO)
+	} else if err != nil {
+		return err
+	}
+	if preview != nil && evaluate(f, func() bool { return preview.source.failure != nil }) {
+		return fmt.Errorf("read of inode %d: the save of its appends has failed: %w", f.number, syscall.EIO)
+	}
+	_, err = read()
+	return err
+}
+
+// borrowFixedBytes is readFixedBytes for a read at offset through h. A writable handle reads its own appends unsaved.
+func (h *Handle) borrowFixedBytes(
+	ctx context.Context, offset int64, borrow func() (filedata.BorrowedBytes, error),
+) (borrowed filedata.BorrowedBytes, _ error) {
+	if !h.isReader {
+		return borrow()
+	}
+	err := h.view.readFixedBytes(ctx, func() (_ int64, err error) {
+		borrowed.Release()
+		borrowed, err = borrow()
+		return offset + int64(len(borrowed.Data)), err
+	})
+	if err != nil {
+		borrowed.Release()
+		return filedata.BorrowedBytes{}, err
+	}
+	return borrowed, nil
+}
