@@ -39,7 +39,7 @@ func TestWritersSurviveTheCollectionOfARememberedVersion(t *testing.T) {
 	appendToFile(t, logA, "2")
 	appendToFile(t, logB, "3")
 	dataA, dataB := f.getPaths("data")
-	saveFile(t, dataB, "........")
+	saveFile(t, dataB, "")
 	slowWriter := openAfterDisjointSave(t, dataA)
 	appendToFile(t, dataB, "tail")
 	f.reclaimReplacedVersions()
@@ -51,7 +51,7 @@ func TestWritersSurviveTheCollectionOfARememberedVersion(t *testing.T) {
 	})
 	t.Run("DisjointWriter", func(t *testing.T) {
 		require.NoError(t, slowWriter.Close())
-		require.Equal(t, "slow", loadFile(t, dataB)[:4])
+		require.Equal(t, "slowfasttail", loadFile(t, dataB))
 	})
 }
 

@@ -122,7 +122,7 @@ func testSavedMappingKeepsItsReservation(t *testing.T, f fixture) {
 		require.NoError(t, os.Truncate(b+"/other", 0))
 		return err != nil
 	})
-	mapping[0] = 2
+	copy(mapping, makeRandomContent(len(mapping))) // A partial update must not undo the other mount's save.
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	requireSameBytes(t, string(mapping), loadFile(t, b+"/table"))
 }
