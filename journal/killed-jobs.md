@@ -38,3 +38,9 @@ All files of a process have one deadline on a mount, or an exit with 100 files w
 Their exit sends no FLUSH, so nothing can delay it. Lookups wait for that save instead, until the deadline if the mount has seen the kill. The exit status
 from a pidfd needed Linux 6.15, and is no longer used. On older kernels a parent can reap the process before its writeback arrives. Lookups then wait for
 the save, which costs time and gives no wrong answer.
+
+## Measurements
+
+Eight jobs were killed and resumed on a random mount for 110 s, through five pauses of metadata or storage nodes that lasted 6 to 20 s. Of 323 exits,
+31 waited over 14 s, and the longest 17.5 s. No output had a gap or duplicate, and a living appender of their common log lost none of 10,139 lines.
+0.5.0 also passed, with a longest exit of 5.7 s, because these jobs resume after a `stat` by name. That difference is the cost of the rule.

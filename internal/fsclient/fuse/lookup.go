@@ -198,7 +198,7 @@ func (fs *fileSystem) selectViewForCall(
 		kind = openfile.SharedView
 	}
 	kind = cmp.Or(tracked.request, kind)
-	request := openfile.ViewRequest{Kind: kind, Thread: thread, IsOpen: isOpen, AcceptsReservedView: func() bool {
+	request := openfile.ViewRequest{Kind: kind, Thread: thread, AcceptsReservedView: func() bool {
 		mayAddReader := isOpen || call == systemcall.Call{} || call.MayPrepareMount()
 		return !mayAddReader || at.isInOverlayLayer()
 	}}
