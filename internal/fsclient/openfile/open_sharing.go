@@ -15,7 +15,8 @@ func (f *File) ChooseSharing(ctx context.Context, request OpenRequest) applicati
 		Evidence: openEvidence{f, request.Thread, func(magic applications.Magic) bool {
 			return f.hasOptionalMagic(ctx, magic)
 		}},
-		Name: f.getEntry().name, AccessMode: request.Flags & syscall.O_ACCMODE, IsUpdate: needsUpdateView(request.Flags),
+		Name: f.getEntry().name, AccessMode: request.Flags & syscall.O_ACCMODE,
+		IsUpdate: needsUpdateView(request.Flags),
 	}
 	f.mu.Lock()
 	open.IsInSharedDirectory = f.sharing.isInSharedDirectory

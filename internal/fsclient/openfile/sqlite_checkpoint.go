@@ -65,7 +65,8 @@ func (f *File) checkSQLiteLock(ctx context.Context, thread procfs.ThreadID, lock
 		return err
 	}
 	readers := evaluate(database, func() []*Handle {
-		return slices.DeleteFunc(slices.Clone(database.handles), func(h *Handle) bool { return !h.isSQLiteReaderLocked() })
+		return slices.DeleteFunc(slices.Clone(database.handles),
+			func(h *Handle) bool { return !h.isSQLiteReaderLocked() })
 	})
 	if !isSQLiteCheckpointLock(lock) {
 		return f.checkSQLiteReaders(ctx, thread, readers)
