@@ -62,3 +62,6 @@ Open MPI 4.1.4 and HDF5 1.10.8 ran with 4 ranks on 2 mounts, once per cell, with
 mpiFileUtils itself was not run against these rules, because neither Debian nor the available conda-forge packages have it. `test/mpi`
 replays the calls of its `mfu_copy_file_normal` instead. That gives the right file for a new destination, and for one that is first
 truncated by path, as `dcp --sparse` does. Over other existing files it gives the right file or `EIO`.
+
+256 writers on 4 mounts made 1,024 saves of one file while each metadata node was paused in turn, for up to 2 s. No call failed, and the file
+was right. Beside a mount of 0.5.0, a fill gave `EIO` if it was saved second. If it was saved first, the old mount discarded it and logged that.
