@@ -3,6 +3,7 @@ package posix
 import (
 	"io"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -59,7 +60,7 @@ func testSendfileAfterAppend(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, b, "")
 	reader, missCount := openFile(t, a, os.O_RDONLY), 0
-	for size := 1; size <= 3; size++ {
+	for size := 1; size <= 3 || missCount == 0 && size <= repetitionCount; size++ {
 		appendToFile(t, b, "x")
 		waitUntil(t, "sendfile returns the append", func() bool {
 			content := copyCalls["sendfile"](t, reader, 0)
@@ -68,16 +69,21 @@ func testSendfileAfterAppend(t *testing.T, f fixture) {
 			return len(content) == size
 		})
 	}
-	knownbug.ExpectIntermittentFailure(t, "copy-without-lease", missCount > 0, "sendfile missed a saved append")
+	knownbug.ExpectFailure(t, "copy-without-lease", missCount > 0, "sendfile missed a saved append")
 }
 
 func testSeekToEndWithAMappedLastPage(t *testing.T, f fixture) {
-	a, b := f.getPaths("file")
-	saveFile(t, b, "first")
-	reader := openFile(t, a, os.O_RDONLY)
-	require.Equal(t, "first", string(mapFile(t, reader, len("first"), unix.PROT_READ)))
-	appendToFile(t, b, "next")
-	size := seekFile(t, reader, io.SeekEnd)
-	require.Contains(t, []int{len("first"), len("firstnext")}, size)
-	knownbug.ExpectIntermittentFailure(t, "reads-3", size == len("first"), "SEEK_END missed a saved append")
+	isMissed := false
+	// A poll between the append and the seek hides the symptom.
+	for round := 0; round < repetitionCount && !isMissed; round++ {
+		a, b := f.getPaths(strconv.Itoa(round))
+		saveFile(t, b, "first")
+		reader := openFile(t, a, os.O_RDONLY)
+		require.Equal(t, "first", string(mapFile(t, reader, len("first"), unix.PROT_READ)))
+		appendToFile(t, b, "next")
+		size := seekFile(t, reader, io.SeekEnd)
+		require.Contains(t, []int{len("first"), len("firstnext")}, size)
+		isMissed = size == len("first")
+	}
+	knownbug.ExpectFailure(t, "reads-3", isMissed, "SEEK_END missed a saved append")
 }

@@ -249,7 +249,7 @@ func TestSplicedLastPageOnAReadOnlyMount(t *testing.T) {
 	} else {
 		require.ErrorIs(t, err, unix.EIO)
 	}
-	knownbug.ExpectIntermittentFailure(t, "reads-5", err != nil || copied == "first", "a reader missed a saved append")
+	knownbug.ExpectFailure(t, "reads-5", err != nil || copied == "first", "a reader missed a saved append")
 }
 
 // At the kernel's size, sendfile returns 0 without the request that would rebase an unused descriptor.

@@ -82,15 +82,18 @@ func testUninspectedAppendFlagKeepsOtherAppends(t *testing.T, f fixture) {
 }
 
 func testUninspectedLargeAppendStaysContiguous(t *testing.T, f fixture) {
-	a, b := f.getPaths("file")
-	file := openFile(t, a, os.O_WRONLY|os.O_CREATE|os.O_APPEND|os.O_SYNC)
-	record := strings.Repeat("x", 8*mebibyte)
-	stopAppends := repeatConcurrently(t, func() error { return writeThroughNewOpen(b, os.O_APPEND, ";") })
-	writeWithAIO(t, file, record, 0)
-	stopAppends()
-	content := loadFile(t, b)
-	require.Equal(t, len(record), strings.Count(content, "x"))
-	knownbug.ExpectIntermittentFailure(t, "uninspected-appends", !strings.Contains(content, record), "a split record")
+	record, isSplit := strings.Repeat("x", 8*mebibyte), false
+	for round := 0; round < repetitionCount && !isSplit; round++ {
+		a, b := f.getPaths(fmt.Sprint(round))
+		file := openFile(t, a, os.O_WRONLY|os.O_CREATE|os.O_APPEND|os.O_SYNC)
+		stopAppends := repeatConcurrently(t, func() error { return writeThroughNewOpen(b, os.O_APPEND, ";") })
+		writeWithAIO(t, file, record, 0)
+		stopAppends()
+		content := loadFile(t, b)
+		require.Equal(t, len(record), strings.Count(content, "x"))
+		isSplit = !strings.Contains(content, record)
+	}
+	knownbug.ExpectFailure(t, "uninspected-appends", isSplit, "a split record")
 }
 
 // The kernel shortens the call to RLIMIT_FSIZE, which is raised before the mount reads it.

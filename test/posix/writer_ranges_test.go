@@ -17,7 +17,7 @@ import (
 func TestWritersOfOneMount(t *testing.T) {
 	runCases(t, startCluster(t),
 		testAppendSurvivesEarlierTruncationToAHeader,
-		testRewriteReplacesAppendThatItOverlaps,
+		testRewriteThatWouldRemoveAnAppendFails,
 		testTruncatingOpenRacesAppenders,
 		testExitWithLockDoesNotSplitAppend,
 		testHandOffKeepsRangesForOtherWriters,
@@ -42,6 +42,11 @@ func testAppendSurvivesEarlierTruncationToAHeader(t *testing.T, f fixture) {
 		appendToFile(t, a, "first;")
 		appendToFile(t, a, "second;")
 		require.Equal(t, savedPrefix+"first;second;", loadFile(t, b))
+		if flags&os.O_TRUNC != 0 {
+			require.ErrorIs(t, file.Sync(), unix.EIO)
+			require.Equal(t, savedPrefix+"first;second;", loadFile(t, b))
+			continue
+		}
 		require.NoError(t, file.Sync())
 		require.Equal(t, "header;first;second;", loadFile(t, b))
 		appendToFile(t, a, "third;")
@@ -50,15 +55,15 @@ func testAppendSurvivesEarlierTruncationToAHeader(t *testing.T, f fixture) {
 	}
 }
 
-func testRewriteReplacesAppendThatItOverlaps(t *testing.T, f fixture) {
+func testRewriteThatWouldRemoveAnAppendFails(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, "old;")
 	file := openFile(t, a, os.O_WRONLY|os.O_TRUNC)
 	writeString(t, file, "header;")
 	appendToFile(t, a, "appended;")
 	writeString(t, file, "row;")
-	require.NoError(t, file.Close())
-	require.Equal(t, "header;row;", loadFile(t, b))
+	require.ErrorIs(t, file.Close(), unix.EIO)
+	require.Equal(t, "old;appended;", loadFile(t, b))
 }
 
 func testTruncatingOpenRacesAppenders(t *testing.T, f fixture) {

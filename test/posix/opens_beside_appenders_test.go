@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestOpenBugsBesideAppenders(t *testing.T) {
+func TestOpensBesideAppenders(t *testing.T) {
 	runCases(t, startCluster(t), testLaterTruncationOfAnotherOpenStands, testReadWriteOpenReachesTheEndOfABusyLog)
 }
 
