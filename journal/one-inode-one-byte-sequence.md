@@ -18,7 +18,7 @@ a second open precedes the first mapping.
 | Always share the inode and the copy | 1 of 18 | All right | All right |
 | Always a separate buffered inode | | All right | Two silently wrong, one error |
 | Join a mapped inode, else direct I/O | 18 of 18 | 3 errors in 280 runs | Five errors |
-| **That, with sibling inodes for related opens** | 18 of 18 | No error in 210 runs | Three right, two `ENODEV` |
+| **That, with sibling inodes for related opens** | 18 of 18 | No error in 490 runs | Three right, two `ENODEV` |
 
 The two that fail are independent processes that all open, meet at a barrier, and then map. They need a shared directory.
 
@@ -31,6 +31,9 @@ stores sends a READ, at which a clean open takes the mapped copy. That also made
 - Siblings for all opens were rejected without a trial: Fortran opens its inputs read-write, and 64 ranks would evict each other's pages.
 - Joining at a `read` call would need no `/proc`, but it mixes two versions for a reader. Such pages are evicted after 1 ms instead.
 - Evicting them before the reply does not work: the reader would find its page missing and ask again.
+- At first a write evicted its siblings' pages up to the end of the file. With three busy siblings that deadlocked with their READ
+  requests, and writes returned before they were visible. It now evicts only the cached pages that it has changed.
+- A new working copy at first counted as a continuation of every older version, so an old mapping joined it. The contract suite found that.
 
 ## The wait for a mapping
 

@@ -16,6 +16,7 @@ func TestOpensThatPrecedeAMapping(t *testing.T) {
 		testMappingsOfOneProcessExchangeStores,
 		testMappingsAroundAHandOffExchangeStores,
 		testCountersInOnePageOfTwoInodesLoseNoIncrement,
+		testConcurrentCallsOnThreeInodesSeeEarlierOnes,
 		testEarlierIndependentOpenWritesIntoAMapping,
 		testEarlierReaderKeepsItsVersionBesideStores,
 		testLaterOpenJoinsTheMappingOfAFormerSource,
@@ -71,6 +72,29 @@ for index, descriptor in enumerate([open_file(), open_file()]):
         os._exit(0)
 assert os.wait()[1] == os.wait()[1] == 0
 with open(remote_path, "rb") as file: send_line(memoryview(file.read()).cast("Q").tolist())`))
+}
+
+// Each worker raises its own counter in the file, and then its copy in anonymous memory.
+func testConcurrentCallsOnThreeInodesSeeEarlierOnes(t *testing.T, f fixture) {
+	require.Equal(t, "True", runMappedWorkers(t, f, "file", `
+import random
+with open(path, "wb") as file: file.write(bytes(3))
+expected = mmap.mmap(-1, 3)
+for index, descriptor in enumerate([open_file() for _ in range(3)]):
+    if os.fork() == 0:
+        mapping = mmap.mmap(descriptor, 0)
+        assert mapping[index] == 0
+        for value in range(1, 256):
+            minimums = expected[:]
+            actual = os.pread(descriptor, 3, 0) if random.randrange(2) else mapping[:]
+            assert all(map(int.__ge__, actual, minimums)), (actual, minimums)
+            if random.randrange(2): os.pwrite(descriptor, bytes([value]), index)
+            else: mapping[index] = value
+            expected[index] = value
+            if value % 51 == 0: mapping.flush()
+        os._exit(0)
+assert [os.wait()[1] for _ in range(3)] == [0] * 3
+with open(remote_path, "rb") as file: send_line(file.read() == expected[:])`))
 }
 
 func testEarlierIndependentOpenWritesIntoAMapping(t *testing.T, f fixture) {

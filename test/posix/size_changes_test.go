@@ -156,9 +156,14 @@ func testOpenAfterUnsavedAppendUndoesNoLaterMapping(t *testing.T, f fixture) {
 }
 
 func testLockedTruncationsBesideMappingDoNotDeadlock(t *testing.T, f fixture) {
+	runLockedTruncations(t, f, "map", "rewrite", "reopen")
+}
+
+// runLockedTruncations starts a writer for each of roles. They open each file in that order.
+func runLockedTruncations(t *testing.T, f fixture, roles ...string) {
 	const roundCount, bytesPerRound = 12, 15
 	var writers []*steppedProgram
-	for _, role := range []string{"map", "rewrite", "reopen"} {
+	for _, role := range roles {
 		writers = append(writers, startSteppedProgram(t, f.a, `
 DEADLOCK_SECONDS = 19
 role = sys.argv[1]

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -42,26 +43,51 @@ func (w *workingCopy) applyWriteback(ctx context.Context, v *View, requestID uin
 func (v *View) recordPageEditLocked(c change, edited filedata.RangeSet) {
 	switch {
 	case c.blocksPages:
-		v.cache.missedWrite = v.pages.RecordWrite(edited)
+		v.addRepairLocked(v, v.pages.RecordWrite(edited))
 	case !c.isWriteback:
 		v.pages.RecordWrite(nil)
 	}
 }
 
-// repairPages ends a buffered write, by evicting the pages that may lack it.
+// pageRepair names pages of view that may lack the bytes in outdated.
+type pageRepair struct {
+	view     *View
+	pages    filedata.Range
+	outdated *outdatedBytes
+}
+
+// addRepairLocked notes that the pages of target may lack the bytes missed of the running buffered write through v.
+func (v *View) addRepairLocked(target *View, missed filedata.RangeSet) {
+	for _, next := range missed {
+		for _, pages := range target.pages.ListCached(toPages(next.Start, next.End)) {
+			outdated := &outdatedBytes{ranges: missed.Clip(pages.Start, pages.End), isInRepair: true}
+			target.addOutdatedBytesLocked(outdated)
+			v.cache.repairs = append(v.cache.repairs, pageRepair{target, pages, outdated})
+		}
+	}
+}
+
+// repairPages ends a buffered write through v, by evicting the pages that may lack it.
 func (v *View) repairPages(ctx context.Context) {
-	missed := evaluate(v.file, func() filedata.RangeSet { return v.cache.missedWrite })
-	if len(missed) == 0 {
-		return
+	f := v.file
+	f.mu.Lock()
+	repairs := v.cache.repairs
+	v.cache.repairs = nil
+	f.mu.Unlock()
+	for _, repair := range repairs {
+		ctx.Done() // It tells the mount that the request may block.
+		done := startTask(func() {
+			repair.view.evictPages(ctx, repair.pages, repair.view == v)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			cache := &repair.view.cache
+			cache.outdated = sliceedit.RemoveElement(slices.Clone(cache.outdated), repair.outdated)
+		})
+		select {
+		case <-done:
+		case <-time.After(repairTimeout):
+		}
 	}
-	ctx.Done() // It tells the mount that the request may block.
-	select {
-	case <-v.startEviction(ctx, toPages(missed[0].Start, missed.GetEnd()), true):
-	case <-time.After(repairTimeout):
-	}
-	v.file.mu.Lock()
-	defer v.file.mu.Unlock()
-	v.cache.missedWrite = nil
 }
 
 // toPages returns the pages that have the bytes from start to end.
@@ -85,23 +111,24 @@ func (v *View) evictPages(ctx context.Context, pages filedata.Range, usesInodeLo
 	finish(hadInodeLock)
 }
 
-// startEviction runs evictPages in the background.
-func (v *View) startEviction(ctx context.Context, pages filedata.Range, usesInodeLock bool) (done <-chan struct{}) {
+// startTask runs task in the background.
+func startTask(task func()) (done <-chan struct{}) {
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		v.evictPages(ctx, pages, usesInodeLock)
+		task()
 	}()
 	return finished
 }
 
 // invalidateCopyPages evicts the pages from offset on. The kernel's lock of the inode costs a call of a child process,
 // so it is taken only where repairPages would be too late: a store can follow a write that has not returned, and a
-// reader can keep a last page whose padding a write fills.
+// reader can keep a last page whose padding a write fills. The eviction after an append at an outdated size must not
+// wait for that append; see recordCachedAppend.
 func (v *View) invalidateCopyPages(ctx context.Context, offset int64) {
 	v.evictPages(ctx, toPages(offset, namespacepb.MaxFileSize), evaluate(v.file, func() bool {
 		w := v.mapping.copy
-		return v.mapping.isBuffered && (w.hasStores || w.status.Size%pageBytes != 0)
+		return v.mapping.isBuffered && (w.hasStores || v.mapping.acceptsOpens && w.status.Size%pageBytes != 0)
 	}))
 }
 

@@ -97,7 +97,7 @@ func (h *Handle) acquirePages(ctx context.Context, pages filedata.Range) error {
 		cached := siblings[index].pages.ListCached(pages)[0]
 		f.mu.Unlock()
 		select {
-		case <-siblings[index].startEviction(ctx, cached, false):
+		case <-startTask(func() { siblings[index].releasePages(context.Background(), cached) }):
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(mappingSizeTimeout):
@@ -117,8 +117,25 @@ func (h *Handle) writeBackSiblings(ctx context.Context, pages filedata.Range) {
 		})
 	})
 	for _, v := range siblings {
-		v.evictPages(ctx, pages, true)
+		for _, cached := range evaluate(h.file, func() filedata.RangeSet { return v.pages.ListCached(pages) }) {
+			v.releasePages(ctx, cached)
+		}
 	}
+}
+
+// releasePages evicts pages for a sibling, and returns once their stores are in the working copy.
+func (v *View) releasePages(ctx context.Context, pages filedata.Range) {
+	f, cache := v.file, v.file.table.cache
+	// Before Linux 6.16, an eviction does not wait for a writeback that has begun earlier.
+	if !f.isUnmapAsynchronous() || !evaluate(f, func() bool { return v.mapping.isShared || v.mapping.lock != nil }) {
+		v.evictPages(ctx, pages, false)
+		return
+	}
+	finish := evaluate(f, func() func(bool) { return v.pages.BeginEviction(pages) })
+	cache.DrainPages(ctx, v.ID, pages.Start, pages.End-pages.Start)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	finish(false)
 }
 
 // joinSiblingForRead follows acquirePages. It fails if a mapping of h would miss the stores of a sibling.

@@ -47,6 +47,8 @@ const (
 	FindMappedPage
 	// WriteBack waits for the writeback of all dirty pages, and sends an FSYNC.
 	WriteBack
+	// ReadPages reads each page of the Length bytes at Offset.
+	ReadPages
 	operationCount
 )
 
@@ -60,6 +62,7 @@ type Request struct {
 	Users      []procfs.ThreadID
 	Descriptor int
 	Offset     int64
+	Length     int64
 	Data       []byte
 	// PrefersDescriptors makes the child try the descriptors of Users before Path, whose lookup locks a directory.
 	PrefersDescriptors bool
@@ -117,6 +120,11 @@ func (r *Request) runOperation() (size int64, _ error) {
 		err = unix.FcntlFlock(uintptr(descriptor), unix.F_GETLK, new(unix.Flock_t))
 	case ReportModification:
 		err = unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, 1)
+	case ReadPages:
+		err = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM)
+		for offset := r.Offset; offset < min(r.Offset+r.Length, size); offset += int64(os.Getpagesize()) {
+			_, _ = unix.Pread(descriptor, make([]byte, 1), offset) // The mount refuses the READ.
+		}
 	case WriteBack:
 		err = unix.Fsync(descriptor)
 	case FindMappedPage:

@@ -45,6 +45,9 @@ func (t *Tracker) ListCached(pages filedata.Range) filedata.RangeSet {
 	return t.cached.Clip(pages.Start, pages.End)
 }
 
+// HasCached reports whether the kernel may have a byte of ranges.
+func (t *Tracker) HasCached(ranges filedata.RangeSet) bool { return t.cached.Overlaps(ranges) }
+
 // RecordMissing notes the arrival of a READ of pages, which shows that the kernel has none of them.
 func (t *Tracker) RecordMissing(pages filedata.Range) { t.cached.Remove(pages.Start, pages.End) }
 
