@@ -63,6 +63,10 @@ and otherwise one more is earned per 32 transfers.
 | 40 Mbit/s, the eight writers | 140 MiB | 100 s | 457 MiB |
 | 40 Mbit/s, 24 writers; `put` | 96 MiB | 69; 71 s | 313; 318 MiB |
 | 40 Mbit/s, 24 readers; `get` | 96 MiB | 34; 32 s | 155; 146 MiB |
-| 2 Mbit/s, 3 writers; 3 readers | 12 MiB | 262; 102 s | 61; 23 MiB |
+| 2 Mbit/s, 3 writers; 3 readers | 12 MiB | 190; 97 s | 44; 22 MiB |
+| 256 kbit/s, one reader | 4 MiB | 392 s | 12 MiB |
 
 A write needs three times its data. The excess of reads is hedges: a cancelled response that is already queued still crosses the link.
+
+The last two rows first took 262, 102 and 847 s. Link probes speed up when a link looks bad, and had taken most of the slowest link.
+A client whose transfers saturate its link now probes only one node.

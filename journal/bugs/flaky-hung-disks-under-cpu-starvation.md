@@ -13,3 +13,6 @@
   nodes, where 240 are necessary and 269 allowed.
 - **Cost.** None measured: 256 to 260 attempts under congestion, against 255 to 263 (six runs each, load averages of 150 to 200).
 - **Test.** `TestSlowAcknowledgementsDoNotProlongTheWaitForAHungNode`, `TestCPUStarvationDoesNotDelayTheFirstTrial`
+- **The opposite error.** `TestSlowNodesAreNotHedgedWithoutBudget` once made 290 attempts. An attempt's age included its handshake, so a trial
+  on an established connection made a slow node look hung. The age now restarts at the connection. In 48 runs on two contended cores,
+  the most attempts fell from 303 to 244.
