@@ -104,8 +104,8 @@ func (f *File) hasSQLiteReadLock(process procfs.ThreadID) bool {
 	return false
 }
 
-// checkSQLiteReaders moves the readers of the process of thread past the last checkpoint. It fails with EAGAIN while one
-// is running.
+// checkSQLiteReaders moves the readers of the process of thread past the last checkpoint. It fails with EAGAIN
+// while one is running.
 func (f *File) checkSQLiteReaders(ctx context.Context, thread procfs.ThreadID, readers []*Handle) error {
 	readers = slices.DeleteFunc(readers, func(h *Handle) bool { return procfs.AreSeparateProcesses(thread, h.opener) })
 	if len(readers) == 0 {
