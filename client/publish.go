@@ -26,6 +26,7 @@ type creationSet struct {
 func (t *treeCopy) createInode(
 	ctx context.Context, entry entryName, create *namespacepb.Create,
 ) (metaclient.State, error) {
+	create.IsCopy = true
 	result, err := t.client.createEntry(ctx, entry, create)
 	t.created.Lock()
 	defer t.created.Unlock()

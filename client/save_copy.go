@@ -115,7 +115,7 @@ func (s *copySave) saveNewFile(ctx context.Context, replaced metaclient.State, w
 	if err != nil {
 		return err
 	}
-	create := &namespacepb.Create{Mode: syscall.S_IFREG | 0o600}
+	create := &namespacepb.Create{Mode: syscall.S_IFREG | 0o600, IsCopy: true}
 	entry, isRenamed := entryName{s.entry.directory, namespacepb.NewTemporaryName()}, false
 	defer func() {
 		if !isRenamed {

@@ -109,3 +109,7 @@ The cost is a later `ENOSPC` when the trims free too little. Under the fault `fu
 | The shard records the session of each such name, and the control leader removes those of ended sessions | Chosen. It costs one key per name, and one call per shard every 10 s |
 
 The cleanup first renames the tree. A paused command that continues in a new session then fails at its final rename, and cannot publish half a tree.
+
+The first version kept only the entries that history showed as moved in from another directory. It deleted a file that a user had created in the tree or edited
+there with `sed -i`, and without retention a whole directory that was moved in and then renamed. A copy now marks each entry that it creates, and only
+those are removed. A rename makes a new entry, which has no mark.

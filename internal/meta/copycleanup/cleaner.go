@@ -35,7 +35,7 @@ func NewCleaner(client *controlclient.Client, session uint64) *Cleaner {
 }
 
 // RemoveCopy removes the file or tree at name. It first renames it, so that neither a command that has outlived its
-// session nor a user can publish a partly removed tree. What was moved or linked into it stays, with its ancestors.
+// session nor a user can publish a partly removed tree. Names that the copy did not create stay, with their ancestors.
 func (c *Cleaner) RemoveCopy(ctx context.Context, name *shardpb.TemporaryName) error {
 	ownName := []byte(namespacepb.NewTemporaryName())
 	entry, err := c.renameEntry(ctx, name.Directory, name.Name, ownName)
@@ -77,13 +77,9 @@ func (c *Cleaner) removeChildren(ctx context.Context, directory uint64) error {
 	if err != nil {
 		return err
 	}
-	isForeign := make(map[uint64]bool)
-	for _, span := range history.Spans {
-		isForeign[span.Entry.Inode] = isForeign[span.Entry.Inode] || span.SourceDirectory != 0
-	}
 	return c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		for _, span := range history.Spans {
-			if span.EndNs == 0 && !isForeign[span.Entry.Inode] {
+			if span.IsCopy {
 				group.Go(func() error {
 					return ignoreConcurrentChange(c.removeTree(ctx, directory, span.Name, span.Entry))
 				})

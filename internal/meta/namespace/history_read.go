@@ -116,7 +116,7 @@ func (r Reader) listOpenSpans(
 		}
 		spans = append(spans, &namespacepb.NameSpan{
 			Name: slices.Clone(k[inodeKeyLength:]), Entry: stored.Entry, StartNs: stored.LinkedNs,
-			SourceDirectory: stored.SourceDirectory,
+			SourceDirectory: stored.SourceDirectory, IsCopy: stored.IsCopy,
 		})
 		return checkIntent(stored.Intent)
 	})

@@ -88,6 +88,7 @@ func (e *execution) create(create *namespacepb.Create) (*namespacepb.MutateRespo
 	entry := &namespacepb.Entry{Inode: created.GetInode(), Type: create.Mode & syscall.S_IFMT}
 	if _, err := e.addEntryStep(&shardpb.ReplaceEntry{
 		Directory: create.Directory, Name: create.Name, NewEntry: entry,
+		IsCopy: create.IsCopy && e.isAtLeast(version.Format5),
 	}); err != nil {
 		return nil, err
 	}

@@ -191,7 +191,7 @@ func (e *execution) finishReplaceEntry(
 		return e.rewriteOldEntry(entryKey, replace, nil)
 	}
 	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{
-		Entry: entry, LinkedNs: e.getHistoryTime(), SourceDirectory: replace.SourceDirectory,
+		Entry: entry, LinkedNs: e.getHistoryTime(), SourceDirectory: replace.SourceDirectory, IsCopy: replace.IsCopy,
 	})
 }
 
@@ -203,6 +203,7 @@ func (e *execution) rewriteOldEntry(entryKey key, replace *shardpb.ReplaceEntry,
 	}
 	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{
 		Entry: replace.OldEntry, Intent: intent, LinkedNs: old.GetLinkedNs(), SourceDirectory: old.GetSourceDirectory(),
+		IsCopy: old.GetIsCopy(),
 	})
 }
 

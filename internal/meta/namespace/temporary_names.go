@@ -12,11 +12,11 @@ func (space keyspace) makeTemporaryNameKey(replace *shardpb.ReplaceEntry) key {
 	return space.makeInodeKey(tableTemporaryName, ids.Inode(replace.Directory)).addBytes(replace.Name...)
 }
 
-// recordTemporaryName stores the session of a new temporary name, unless its inode has had a permanent one.
+// recordTemporaryName stores the session of a temporary name that a copy or its cleanup creates.
 func (e *execution) recordTemporaryName(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry) error {
 	request := e.plan.mutation.GetRequest()
 	if !e.isAtLeast(version.Format5) || !namespacepb.IsTemporaryName(replace.Name) ||
-		request.GetCreate() == nil && !namespacepb.IsTemporaryName(request.GetRename().GetSourceName()) {
+		!replace.IsCopy && !namespacepb.IsTemporaryName(request.GetRename().GetSourceName()) {
 		return nil
 	}
 	return writeRecord(e.batch, e.makeTemporaryNameKey(replace), &shardpb.TemporaryName{

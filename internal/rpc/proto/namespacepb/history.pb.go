@@ -177,8 +177,10 @@ type NameSpan struct {
 	Remover *Remover `protobuf:"bytes,6,opt,name=remover,proto3" json:"remover,omitempty"`
 	// From format 3: the other directory from which the inode was moved or linked to this name. 0 if none is known.
 	SourceDirectory uint64 `protobuf:"varint,7,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From format 5: the entry exists, and a Create with is_copy made it.
+	IsCopy        bool `protobuf:"varint,8,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NameSpan) Reset() {
@@ -258,6 +260,13 @@ func (x *NameSpan) GetSourceDirectory() uint64 {
 		return x.SourceDirectory
 	}
 	return 0
+}
+
+func (x *NameSpan) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
 }
 
 // ListNameSpans lists the entries of a directory by name, and then its retained
@@ -1077,7 +1086,7 @@ const file_namespacepb_history_proto_rawDesc = "" +
 	"\x0elisting_age_ns\x18\x03 \x01(\x03R\flistingAgeNs\x12\x1d\n" +
 	"\n" +
 	"is_creator\x18\x04 \x01(\bR\tisCreator\x12\x1b\n" +
-	"\tlisted_ns\x18\x05 \x01(\x10R\blistedNs\"\x91\x02\n" +
+	"\tlisted_ns\x18\x05 \x01(\x10R\blistedNs\"\xaa\x02\n" +
 	"\bNameSpan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x12\x15\n" +
@@ -1085,7 +1094,8 @@ const file_namespacepb_history_proto_rawDesc = "" +
 	"\bstart_ns\x18\x04 \x01(\x10R\astartNs\x120\n" +
 	"\x05cause\x18\x05 \x01(\x0e2\x1a.vulcan.namespace.EndCauseR\x05cause\x123\n" +
 	"\aremover\x18\x06 \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\x12)\n" +
-	"\x10source_directory\x18\a \x01(\x04R\x0fsourceDirectory\"\xd7\x01\n" +
+	"\x10source_directory\x18\a \x01(\x04R\x0fsourceDirectory\x12\x17\n" +
+	"\ais_copy\x18\b \x01(\bR\x06isCopy\"\xd7\x01\n" +
 	"\x14ListNameSpansRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +

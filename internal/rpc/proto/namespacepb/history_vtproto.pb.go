@@ -52,6 +52,7 @@ func (m *NameSpan) CloneVT() *NameSpan {
 	r.Cause = m.Cause
 	r.Remover = m.Remover.CloneVT()
 	r.SourceDirectory = m.SourceDirectory
+	r.IsCopy = m.IsCopy
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -399,6 +400,9 @@ func (this *NameSpan) EqualVT(that *NameSpan) bool {
 		return false
 	}
 	if this.SourceDirectory != that.SourceDirectory {
+		return false
+	}
+	if this.IsCopy != that.IsCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -864,6 +868,16 @@ func (m *NameSpan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.SourceDirectory != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceDirectory))
@@ -1646,6 +1660,9 @@ func (m *NameSpan) SizeVT() (n int) {
 	if m.SourceDirectory != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceDirectory))
 	}
+	if m.IsCopy {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2244,6 +2261,26 @@ func (m *NameSpan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -538,7 +538,9 @@ type Create struct {
 	// O_CREAT without O_EXCL: return an existing entry of any type, not EEXIST.
 	OpenExisting bool `protobuf:"varint,6,opt,name=open_existing,json=openExisting,proto3" json:"open_existing,omitempty"`
 	// Removed from mode, unless the directory has a default ACL.
-	Umask         uint32 `protobuf:"varint,7,opt,name=umask,proto3" json:"umask,omitempty"`
+	Umask uint32 `protobuf:"varint,7,opt,name=umask,proto3" json:"umask,omitempty"`
+	// From format 5: the entry is at or below a temporary name, and is garbage if that name outlives its session.
+	IsCopy        bool `protobuf:"varint,8,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,13 @@ func (x *Create) GetUmask() uint32 {
 		return x.Umask
 	}
 	return 0
+}
+
+func (x *Create) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
 }
 
 // Link adds a name for an inode that is not a directory. An unlinked inode gives ENOENT.
@@ -1729,7 +1738,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\tis_merged\x18\t \x01(\bR\bisMerged\x12#\n" +
 	"\rdiscards_save\x18\n" +
 	" \x01(\bR\fdiscardsSave\x123\n" +
-	"\x05lease\x18( \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"\xc8\x01\n" +
+	"\x05lease\x18( \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"\xe1\x01\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1737,7 +1746,8 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x06device\x18\x04 \x01(\rR\x06device\x12%\n" +
 	"\x0esymlink_target\x18\x05 \x01(\fR\rsymlinkTarget\x12#\n" +
 	"\ropen_existing\x18\x06 \x01(\bR\fopenExisting\x12\x14\n" +
-	"\x05umask\x18\a \x01(\rR\x05umask\"\xd9\x01\n" +
+	"\x05umask\x18\a \x01(\rR\x05umask\x12\x17\n" +
+	"\ais_copy\x18\b \x01(\bR\x06isCopy\"\xd9\x01\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12-\n" +

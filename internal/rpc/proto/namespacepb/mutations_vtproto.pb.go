@@ -172,6 +172,7 @@ func (m *Create) CloneVT() *Create {
 	r.Device = m.Device
 	r.OpenExisting = m.OpenExisting
 	r.Umask = m.Umask
+	r.IsCopy = m.IsCopy
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -876,6 +877,9 @@ func (this *Create) EqualVT(that *Create) bool {
 		return false
 	}
 	if this.Umask != that.Umask {
+		return false
+	}
+	if this.IsCopy != that.IsCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1777,6 +1781,16 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Umask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Umask))
@@ -2993,6 +3007,9 @@ func (m *Create) SizeVT() (n int) {
 	}
 	if m.Umask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Umask))
+	}
+	if m.IsCopy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4523,6 +4540,26 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

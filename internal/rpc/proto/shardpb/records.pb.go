@@ -1186,8 +1186,10 @@ type EntryRecord struct {
 	LinkedNs int64 `protobuf:"fixed64,15,opt,name=linked_ns,json=linkedNs,proto3" json:"linked_ns,omitempty"`
 	// See NameSpan.source_directory.
 	SourceDirectory uint64 `protobuf:"varint,16,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// See NameSpan.is_copy.
+	IsCopy        bool `protobuf:"varint,17,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EntryRecord) Reset() {
@@ -1246,6 +1248,13 @@ func (x *EntryRecord) GetSourceDirectory() uint64 {
 		return x.SourceDirectory
 	}
 	return 0
+}
+
+func (x *EntryRecord) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
 }
 
 // ChannelRecord is the result of the last mutation on a session's channel.
@@ -2134,6 +2143,8 @@ type ReplaceEntry struct {
 	SourceDirectory uint64 `protobuf:"varint,16,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
 	// Format 3: another partition of the same directory gets the opposite change of its link count.
 	TransfersLink bool `protobuf:"varint,17,opt,name=transfers_link,json=transfersLink,proto3" json:"transfers_link,omitempty"`
+	// Format 5: see Create.is_copy.
+	IsCopy        bool `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2220,6 +2231,13 @@ func (x *ReplaceEntry) GetSourceDirectory() uint64 {
 func (x *ReplaceEntry) GetTransfersLink() bool {
 	if x != nil {
 		return x.TransfersLink
+	}
+	return false
+}
+
+func (x *ReplaceEntry) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
 	}
 	return false
 }
@@ -3075,12 +3093,13 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12'\n" +
 	"\x0fallocated_bytes\x18\x04 \x01(\x04R\x0eallocatedBytes\x12\x14\n" +
-	"\x05shift\x18\x05 \x01(\x04R\x05shift\"\xb7\x01\n" +
+	"\x05shift\x18\x05 \x01(\x04R\x05shift\"\xd0\x01\n" +
 	"\vEntryRecord\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x121\n" +
 	"\x06intent\x18\x02 \x01(\v2\x19.vulcan.shard.TransactionR\x06intent\x12\x1b\n" +
 	"\tlinked_ns\x18\x0f \x01(\x10R\blinkedNs\x12)\n" +
-	"\x10source_directory\x18\x10 \x01(\x04R\x0fsourceDirectory\"\xcd\x01\n" +
+	"\x10source_directory\x18\x10 \x01(\x04R\x0fsourceDirectory\x12\x17\n" +
+	"\ais_copy\x18\x11 \x01(\bR\x06isCopy\"\xcd\x01\n" +
 	"\rChannelRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12<\n" +
 	"\bresponse\x18\x02 \x01(\v2 .vulcan.namespace.MutateResponseR\bresponse\x12/\n" +
@@ -3146,7 +3165,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"access_acl\x18\x06 \x01(\fR\taccessAcl\x12\x1f\n" +
 	"\vdefault_acl\x18\a \x01(\fR\n" +
 	"defaultAcl\x12!\n" +
-	"\fclears_mtime\x18\b \x01(\bR\vclearsMtime\"\xd4\x02\n" +
+	"\fclears_mtime\x18\b \x01(\bR\vclearsMtime\"\xed\x02\n" +
 	"\fReplaceEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x124\n" +
@@ -3156,7 +3175,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"isDeletion\x123\n" +
 	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\x12)\n" +
 	"\x10source_directory\x18\x10 \x01(\x04R\x0fsourceDirectory\x12%\n" +
-	"\x0etransfers_link\x18\x11 \x01(\bR\rtransfersLink\"\xc3\x02\n" +
+	"\x0etransfers_link\x18\x11 \x01(\bR\rtransfersLink\x12\x17\n" +
+	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\"\xc3\x02\n" +
 	"\vCreateInode\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +

@@ -345,6 +345,7 @@ func (m *EntryRecord) CloneVT() *EntryRecord {
 	r.Intent = m.Intent.CloneVT()
 	r.LinkedNs = m.LinkedNs
 	r.SourceDirectory = m.SourceDirectory
+	r.IsCopy = m.IsCopy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -691,6 +692,7 @@ func (m *ReplaceEntry) CloneVT() *ReplaceEntry {
 	r.Remover = m.Remover.CloneVT()
 	r.SourceDirectory = m.SourceDirectory
 	r.TransfersLink = m.TransfersLink
+	r.IsCopy = m.IsCopy
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1500,6 +1502,9 @@ func (this *EntryRecord) EqualVT(that *EntryRecord) bool {
 	if this.SourceDirectory != that.SourceDirectory {
 		return false
 	}
+	if this.IsCopy != that.IsCopy {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2062,6 +2067,9 @@ func (this *ReplaceEntry) EqualVT(that *ReplaceEntry) bool {
 		return false
 	}
 	if this.TransfersLink != that.TransfersLink {
+		return false
+	}
+	if this.IsCopy != that.IsCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3451,6 +3459,18 @@ func (m *EntryRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.SourceDirectory != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceDirectory))
 		i--
@@ -4284,6 +4304,18 @@ func (m *ReplaceEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.TransfersLink {
 		i--
@@ -5415,6 +5447,9 @@ func (m *EntryRecord) SizeVT() (n int) {
 	if m.SourceDirectory != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceDirectory))
 	}
+	if m.IsCopy {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5785,6 +5820,9 @@ func (m *ReplaceEntry) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceDirectory))
 	}
 	if m.TransfersLink {
+		n += 3
+	}
+	if m.IsCopy {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8706,6 +8744,26 @@ func (m *EntryRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10702,6 +10760,26 @@ func (m *ReplaceEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TransfersLink = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
