@@ -44,9 +44,6 @@ var (
 
 var postgresLogSegmentName = regexp.MustCompile(`^[0-9A-F]{24}$`)
 
-// IsMoveCommand reports whether commandName is that of mv.
-func IsMoveCommand(commandName string) bool { return commandName == "mv" }
-
 // IsSambaCommand reports whether commandName is that of a process of Samba's file server.
 func IsSambaCommand(commandName string) bool { return strings.HasPrefix(commandName, "smbd") }
 
