@@ -63,8 +63,9 @@ func newTokenCommand(options *globalOptions) *cobra.Command {
 			if recordErr != nil && options.json {
 				result["record_error"] = formatError(recordErr)
 			} else if recordErr != nil {
-				fmt.Fprintf(os.Stderr, "%s is valid, but the cluster has not recorded it, and may refuse it "+
-					"until its storage nodes have registered: %v\n", name, recordErr)
+				fmt.Fprintf(os.Stderr, "%s is valid, but the cluster has not recorded it: %v\n", name, recordErr)
+				fmt.Fprintln(os.Stderr, "Until its storage nodes have registered, a restored cluster refuses "+
+					"such a token, and a new one refuses the roles meta and admin.")
 			}
 			return options.printResult(result, func(w io.Writer) {
 				fmt.Fprintf(os.Stderr, "%s expires at %s.\n", name, expiry.Format(time.RFC3339))

@@ -65,6 +65,7 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		WaitNanoseconds: int64(heartbeatWait),
 
 		RegisteredNodeId: n.registeredNodeID,
+		ConfirmedNs:      n.control.Confirmation.GetTimeNs(),
 	})
 	if fserr.Is(err, fserr.Invalid) {
 		// A removed node still needs the map, to transfer the leadership of its groups.
@@ -73,6 +74,7 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	n.control.Confirmation.RecordTimeNs(response.ConfirmedNs)
 	defer n.hasMapOfLeader.Store(true)
 	if err := n.client.ApplyMap(response.Map); err != nil || nodeID != 0 {
 		return err

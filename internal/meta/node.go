@@ -293,11 +293,6 @@ func (r shardRouter) GetClusterVersion() version.Format {
 	return r.client.Map().Record().GetClusterVersion()
 }
 
-func (r shardRouter) CheckSessionFormats(ctx context.Context) error {
-	_, err := controlclient.Call(ctx, r.client, controlpb.CheckSessionFormats, &controlpb.CheckSessionFormatsRequest{})
-	return err
-}
-
 func (r shardRouter) IsImpaired(address string) bool { return r.client.IsImpaired(address) }
 
 func (r shardRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {

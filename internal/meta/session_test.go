@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/meta"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -15,11 +16,14 @@ import (
 func TestG4SessionThatReachesOnlyAFollowerSurvives(t *testing.T) {
 	c := startCluster(t, meta.Options{SessionTimeout: 3 * time.Second})
 	ctx, incarnation := t.Context(), c.admin.Map().Record().GetIncarnation()
+	const format = uint32(version.NewestFormat)
 	openSession := func(nonce uint64) *controlpb.RenewSessionRequest {
-		request := &controlpb.OpenSessionRequest{Nonce: nonce, Incarnation: incarnation}
+		request := &controlpb.OpenSessionRequest{Nonce: nonce, Incarnation: incarnation, NewestFormat: format}
 		response, err := controlclient.Call(ctx, c.admin, controlpb.OpenSession, request)
 		require.NoError(t, err)
-		return &controlpb.RenewSessionRequest{SessionId: response.SessionId, Incarnation: incarnation}
+		return &controlpb.RenewSessionRequest{
+			SessionId: response.SessionId, Incarnation: incarnation, NewestFormat: format,
+		}
 	}
 	relayed := openSession(1)
 	isRedirectedBy := func(address string) bool {
@@ -39,4 +43,21 @@ func TestG4SessionThatReachesOnlyAFollowerSurvives(t *testing.T) {
 	}, waitTimeout, waitInterval)
 	_, err := controlclient.Call(ctx, c.admin, controlpb.RenewSession, relayed)
 	require.NoError(t, err)
+}
+
+func TestSessionsRefuseClientsBeforeFormat3(t *testing.T) {
+	c := startCluster(t, meta.Options{})
+	ctx, incarnation := t.Context(), c.admin.Map().Record().GetIncarnation()
+	request := &controlpb.OpenSessionRequest{Nonce: 1, Incarnation: incarnation, NewestFormat: uint32(version.Format3)}
+	session, err := controlclient.Call(ctx, c.admin, controlpb.OpenSession, request)
+	require.NoError(t, err)
+	for _, format := range []uint32{0, uint32(version.Format2)} {
+		request.NewestFormat = format
+		_, err = controlclient.Call(ctx, c.admin, controlpb.OpenSession, request)
+		require.ErrorContains(t, err, "upgrade it to release 0.5.0")
+		_, err = controlclient.Call(ctx, c.admin, controlpb.RenewSession, &controlpb.RenewSessionRequest{
+			SessionId: session.SessionId, Incarnation: incarnation, NewestFormat: format,
+		})
+		require.ErrorContains(t, err, "upgrade it to release 0.5.0")
+	}
 }

@@ -23,7 +23,7 @@ func (f fixture) getRevocationsPath(nodeName string) string {
 	return strings.TrimSuffix(file.CredentialsFile, ".pem") + ".revoked"
 }
 
-func TestOfflineTokenJoinsOnlyOnceTheRevocationsAreRestored(t *testing.T) {
+func TestRevokedOfflineTokenGivesNoAccessToRestoredFiles(t *testing.T) {
 	f := startSmallFixture(t)
 	joinCluster := func(token *enrollment.Token, name string) string {
 		path, err := enrollment.Join(t.Context(), token, t.TempDir(), name, config.File{})
@@ -50,8 +50,11 @@ func TestOfflineTokenJoinsOnlyOnceTheRevocationsAreRestored(t *testing.T) {
 			require.ErrorContains(t, err, "revoked")
 		}
 	}
-	requireRefusal(earlyToken, lateToken, validToken)
+	revokedPaths := []string{joinCluster(earlyToken, "early"), joinCluster(lateToken, "late")}
 	f.RequireCommand("backup", "restore", backupPath)
+	for _, path := range revokedPaths {
+		require.Contains(t, f.RunCommand("ls", "/", "--config", path).Stderr, "revoked")
+	}
 	requireRefusal(earlyToken, lateToken, validToken)
 	f.StartStoppedNodes()
 	f.requireHealthy()
@@ -75,6 +78,32 @@ func (f fixture) prepareRestoreWithRevokedTokens(tokens ...*enrollment.Token) (b
 	return backupPath
 }
 
+func TestJoinWithARevokedTokenRevokesNoOtherRole(t *testing.T) {
+	f := startSmallFixture(t)
+	token := f.createOfflineToken(pki.RoleClient)
+	backupPath := f.prepareRestoreWithRevokedTokens(token)
+	path, err := enrollment.Join(t.Context(), token, t.TempDir(), "storage0", config.File{})
+	require.NoError(t, err)
+	f.RequireCommand("backup", "restore", backupPath)
+	f.StartStoppedNodes()
+	f.requireHealthy()
+	require.Contains(t, f.RunCommand("ls", "/", "--config", path).Stderr, "revoked")
+	require.Contains(t, f.RunCommand("certificate", "renew", "--config", path).Stderr, "revoked")
+	require.Regexp(t, `storage0 +client +revoked`, f.RequireCommand("certificate", "list"))
+}
+
+func TestOfflineTokensJoinANewCluster(t *testing.T) {
+	f := startSmallFixture(t)
+	require.NoError(t, f.KillNodes(f.Nodes))
+	tokens := []*enrollment.Token{f.createOfflineToken(pki.RoleClient), f.createOfflineToken(pki.RoleStorage)}
+	f.replaceMetadataNodes()
+	for _, token := range tokens {
+		name := "new-" + token.Identity.GrantedRole.String()
+		_, err := enrollment.Join(t.Context(), token, t.TempDir(), name, config.File{})
+		require.NoError(t, err)
+	}
+}
+
 // createOfflineToken returns the token that 'vulcan token' creates while the cluster does not answer.
 func (f fixture) createOfflineToken(role pki.Role) *enrollment.Token {
 	file, err := config.Load(f.GetAdminConfigPath())
@@ -96,11 +125,12 @@ func TestRevokedTokenCannotJoinBeforeARestore(t *testing.T) {
 		f.createToken("client"), f.createToken("storage"), f.createToken("meta"), f.createToken("admin"),
 		f.createOfflineToken(pki.RoleMeta), f.createOfflineToken(pki.RoleAdmin),
 	}
-	f.prepareRestoreWithRevokedTokens(append(tokens, offlineToken)...)
+	backupPath := f.prepareRestoreWithRevokedTokens(append(tokens, offlineToken)...)
 	for _, token := range tokens {
 		require.ErrorContains(t, joinCluster(token, "early"), "revoked", "role %s", token.Identity.GrantedRole)
 	}
 	require.NoError(t, joinCluster(f.createToken("admin"), "new"))
+	f.RequireCommand("backup", "restore", backupPath)
 	require.ErrorContains(t, joinCluster(offlineToken, "offline"), "revoked")
 }
 

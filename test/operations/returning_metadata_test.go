@@ -246,26 +246,46 @@ func TestCommandIgnoresLostMetadataWhileTheRestoredIsDown(t *testing.T) {
 	require.Contains(t, result.Stderr, "no storage node confirms that this metadata is current")
 }
 
-// storage0 was down with the lost metadata nodes, and returns with them.
-func TestStorageNodesRevealThatMetadataWasReplaced(t *testing.T) {
+func TestStorageNodesRevealThatMetadataWasReplaced(t *testing.T) { checkReplacementIsRevealed(t, 1) }
+
+func TestMinorityOfStorageNodesRevealsThatMetadataWasReplaced(t *testing.T) {
+	checkReplacementIsRevealed(t, 2)
+}
+
+// The first outdatedCount storage nodes were down with the lost metadata nodes, and return with them.
+func checkReplacementIsRevealed(t *testing.T, outdatedCount int) {
 	f := startFixture(t, 3)
 	writeFiles(t, f.Connect(t), "/data", 1)
 	backupPath, _ := f.createBackup()
 	lost, storage := f.ListNodes(localcluster.RoleMeta)[:2], f.ListNodes(localcluster.RoleStorage)
 	require.NoError(t, f.KillNodes(f.Nodes))
 	f.restoreOnLastNode(backupPath)
-	f.startNodes(storage[1:])
-	f.waitUntil("two storage nodes use the restored metadata", func() bool {
-		rows := f.listNodes()
-		return rows["storage1"].Up && rows["storage2"].Up
-	})
+	f.startNodes(storage[outdatedCount:])
+	for _, node := range storage[outdatedCount:] {
+		f.waitUntil("the node uses the restored metadata", func() bool { return f.listNodes()[node.Name].Up })
+	}
 	require.NoError(t, f.KillNodes(f.getNode("meta2")))
-	f.startNodes(slices.Concat(lost, storage[:1]))
+	f.startNodes(slices.Concat(lost, storage[:outdatedCount]))
 	f.setAdminAddress(lost[0])
 	f.waitUntil("storage0 uses the lost metadata", func() bool { return f.listNodes()["storage0"].Up })
 	result := f.RunCommand("ls", "/data")
 	require.Empty(t, result.Stdout)
 	require.Contains(t, result.Stderr, "was replaced by the restore")
+}
+
+func TestClientsStartAfterARollingRestartWithoutStorageNodes(t *testing.T) {
+	f := startFixture(t, 3)
+	writeFiles(t, f.Connect(t), "/data", 1)
+	f.requireHealthy()
+	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
+	for _, node := range f.ListNodes(localcluster.RoleMeta) {
+		require.NoError(t, f.KillNodes(f.getNode(node.Name)))
+		f.waitUntil("the node is down", func() bool { return !f.listNodes()[node.Name].Up })
+		require.NoError(t, f.StartNode(node))
+		f.waitUntil("the node is up", func() bool { return f.listNodes()[node.Name].Up })
+		require.Equal(t, "/data/0\n", f.RequireCommand("ls", "/data"))
+	}
+	f.createBackup()
 }
 
 // The control group is on the first three nodes.

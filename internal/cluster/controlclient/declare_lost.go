@@ -3,6 +3,7 @@ package controlclient
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -65,10 +66,13 @@ func (c *Client) waitForRecordedMembers(
 	ctx context.Context, current *controlpb.ClusterMap, declared []string,
 ) (*multiraftpb.DescribeWaitResponse, error) {
 	for deadline := time.Now().Add(storageAnswerTimeout); ; {
-		records, absent := c.ListMetadataRecords(ctx, current)
-		absent = slices.DeleteFunc(absent, func(address string) bool { return slices.Contains(declared, address) })
+		records := c.FetchMetadataRecords(ctx, current.StorageNodes)
+		absent := slices.DeleteFunc(listStorageAddresses(current.StorageNodes), func(address string) bool {
+			_, hasAnswered := records[address]
+			return hasAnswered || slices.Contains(declared, address)
+		})
 		if len(absent) == 0 || len(records) > len(absent) {
-			return describeRecordedMembers(current, records), nil
+			return describeRecordedMembers(current, slices.Collect(maps.Values(records))), nil
 		}
 		if time.Now().After(deadline) || !ctxtime.Sleep(ctx, declarationInterval) {
 			return nil, fserr.New(fserr.Conflict, "the storage nodes at %s do not answer, and may know of newer "+

@@ -6,24 +6,27 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-// ListMetadataRecords asks the storage nodes of current which metadata they have used last. It needs no leader. It
-// also returns the addresses of the nodes that do not answer. A node that has never had a map answers with nil.
-func (c *Client) ListMetadataRecords(
-	ctx context.Context, current *controlpb.ClusterMap,
-) (records []*controlpb.ClusterMap, absentAddresses []string) {
-	var addresses []string
-	for _, node := range current.GetStorageNodes() {
+// FetchMetadataRecords asks those of nodes that are not removed which metadata they have used last, and returns the
+// answers by address. It needs no leader. A node that has never had a map answers with nil.
+func (c *Client) FetchMetadataRecords(
+	ctx context.Context, nodes []*controlpb.StorageNode,
+) map[string]*controlpb.ClusterMap {
+	addresses, records := listStorageAddresses(nodes), make(map[string]*controlpb.ClusterMap)
+	responses, _ := callNodes(ctx, c, addresses, controlpb.GetMetadataRecord, &controlpb.GetMapRequest{})
+	for index, response := range responses {
+		if response != nil {
+			records[addresses[index]] = response.Map
+		}
+	}
+	return records
+}
+
+// listStorageAddresses omits removed nodes.
+func listStorageAddresses(nodes []*controlpb.StorageNode) (addresses []string) {
+	for _, node := range nodes {
 		if node.State != controlpb.NodeState_NODE_STATE_REMOVED {
 			addresses = append(addresses, node.Address)
 		}
 	}
-	responses, _ := callNodes(ctx, c, addresses, controlpb.GetMetadataRecord, &controlpb.GetMapRequest{})
-	for index, response := range responses {
-		if response == nil {
-			absentAddresses = append(absentAddresses, addresses[index])
-		} else {
-			records = append(records, response.Map)
-		}
-	}
-	return records, absentAddresses
+	return addresses
 }

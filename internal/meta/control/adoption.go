@@ -29,7 +29,10 @@ func (l *leader) beginRestore(ctx context.Context) (attempt uint64, _ error) {
 		attempt, editor.isChanged = editor.next.RestoreAttempt, true
 		return nil
 	})
-	return attempt, err
+	if err != nil {
+		return 0, err
+	}
+	return attempt, l.revokeOfflineJoins(ctx)
 }
 
 func checkRestoreAttempt(current *controlpb.ClusterMap, attempt uint64) error {
@@ -79,9 +82,6 @@ func (l *leader) adoptCluster(
 				AdoptCluster: &controlpb.Adoption{Map: request.Map, Floor: floor},
 			},
 		})
-	}
-	if err == nil {
-		l.replacement.hasRestored.Store(true)
 	}
 	return &controlpb.AdoptClusterResponse{}, err
 }

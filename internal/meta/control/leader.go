@@ -52,7 +52,10 @@ type leader struct {
 	links *linkMonitor
 	load  leaderLoad
 
-	replacement replacementCheck
+	// confirmation outlives the term.
+	confirmation *Confirmation
+	// replacementError is set while storage nodes use a restore that has replaced this metadata.
+	replacementError watch.Value[error]
 
 	edits chan pendingEdit
 	// Senders on sessionEnded and gcRequests do not block. gcRequests carries a
@@ -70,6 +73,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		ctx: ctx, term: term, group: s.group.Load(), state: s.state,
 		policy: s.options.Policy, logger: s.options.Logger, metrics: s.metrics, links: s.links,
 		shards:       &shardClient{client: s.options.Client},
+		confirmation: &s.Confirmation,
 		sessions:     newSessionTracker(),
 		nodes:        newNodeTracker(s.options.Policy.DownTimeout),
 		edits:        make(chan pendingEdit),
@@ -91,6 +95,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(){
 		l.runTicks,
+		l.runReplacementChecks,
 		l.runMapEdits,
 		l.runSessionEnds,
 		l.runCollector,
@@ -169,7 +174,6 @@ func (l *leader) runTicks() {
 			continue
 		}
 		l.elapsed.Add(int64(tickInterval))
-		l.replacement.observeHealth(l.getHealth(), l.getElapsed())
 		l.sessions.updateLateness(l.state.listLiveSessions(), l.getElapsed())
 		l.logFailure("expire sessions", l.expireSessions())
 	}

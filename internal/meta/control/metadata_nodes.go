@@ -51,6 +51,7 @@ func (l *leader) receiveMetadataHeartbeat(
 		}
 		l.logger.Info("metadata node registered", "node", node.Id, "name", node.Name, "address", node.Address)
 	}
+	l.confirmation.RecordTimeNs(request.ConfirmedNs)
 	l.nodes.recordMetadata(node.Id, request, l.getElapsed())
 	if err := l.revokeNames(ctx, request.RevokedNames); err != nil {
 		return nil, err
@@ -61,7 +62,9 @@ func (l *leader) receiveMetadataHeartbeat(
 	if err != nil {
 		return nil, err
 	}
-	return &controlpb.GetMapResponse{Map: current.clusterMap.GetDelta(request.KnownMapVersion)}, nil
+	return &controlpb.GetMapResponse{
+		Map: current.clusterMap.GetDelta(request.KnownMapVersion), ConfirmedNs: l.confirmation.GetTimeNs(),
+	}, nil
 }
 
 // checkNodeAnswers refuses a new node that could never receive the replicas which would be planned for it.

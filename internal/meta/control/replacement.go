@@ -1,90 +1,92 @@
 package control
 
 import (
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 // Metadata nodes that were believed lost can return after the restore of a backup, and know nothing of it. The
-// storage nodes do. So a control leader opens sessions only on their evidence that its metadata is the current one.
+// storage nodes do. So after all metadata nodes have been down, a storage node must confirm the metadata before a
+// session can open. A restore begins by stopping all metadata nodes, so the confirmation holds while any of them runs.
 
-// evidenceLifetime is how long such evidence counts. A restore takes longer, because it restarts all storage nodes.
-const evidenceLifetime = time.Minute
+const (
+	confirmationRetryInterval = 500 * time.Millisecond
+	replacementCheckInterval  = 5 * time.Second
+)
 
-// replacementCheck holds one leader's evidence that no restore has replaced its metadata.
-type replacementCheck struct {
-	// validUntil is a reading of the leader's clock.
-	validUntil atomic.Int64
-	// hasRestored is set if this leader has completed a restore. A test restore never gets storage nodes.
-	hasRestored atomic.Bool
-	queries     singleflight.Group
-}
+// Confirmation is the cluster time at which the running metadata nodes first found that no restore had replaced
+// them. It is volatile, and their heartbeats exchange it.
+type Confirmation struct{ timeNs atomic.Int64 }
 
-// observeHealth takes the heartbeats of most storage nodes as evidence.
-func (c *replacementCheck) observeHealth(current health, now time.Duration) (heartbeatCount int) {
-	nodeCount := 0
-	for _, storage := range current.storage {
-		if storage.node.State == stateRemoved {
-			continue
-		}
-		if nodeCount++; storage.hasHeartbeat {
-			heartbeatCount++
-		}
-	}
-	if nodeCount == 0 || 2*heartbeatCount > nodeCount {
-		c.recordEvidence(now)
-	}
-	return heartbeatCount
-}
+// GetTimeNs returns 0 if the metadata is unconfirmed.
+func (c *Confirmation) GetTimeNs() int64 { return c.timeNs.Load() }
 
-func (c *replacementCheck) recordEvidence(now time.Duration) {
-	c.validUntil.Store(int64(now + evidenceLifetime))
-}
+// RecordTimeNs has no effect once the metadata is confirmed.
+func (c *Confirmation) RecordTimeNs(timeNs int64) { c.timeNs.CompareAndSwap(0, timeNs) }
 
-// checkNotReplaced calls the storage nodes only if most of them send no heartbeats.
 func (l *leader) checkNotReplaced() error {
-	check, now := &l.replacement, l.getElapsed()
-	hasEvidence := func() bool { return check.hasRestored.Load() || int64(now) < check.validUntil.Load() }
-	if hasEvidence() {
-		return nil
+	if err := l.replacementError.Load(); err != nil || l.confirmation.GetTimeNs() != 0 {
+		return err
 	}
-	heartbeatCount := check.observeHealth(l.getHealth(), now)
-	if hasEvidence() {
-		return nil
-	}
-	_, err, _ := check.queries.Do("", func() (any, error) {
-		records, _ := l.shards.client.ListMetadataRecords(l.ctx, l.getMap())
-		return nil, compareIncarnations(l.getMap().DescribeIncarnation(), records, heartbeatCount)
-	})
-	if err == nil {
-		check.recordEvidence(now)
-	}
-	return err
+	// The caller repeats its call at this node, so its timeout names this cause and not a follower's redirect.
+	return fserr.New(fserr.Overloaded, "no storage node confirms that this metadata is current, and a restore may "+
+		"have replaced it while all metadata nodes were down; start a storage node")
 }
 
-// compareIncarnations requires that more storage nodes confirm own than contradict it. A test restore may have
-// taken some nodes, and others may have been down since before a real one.
-func compareIncarnations(own rpc.Incarnation, records []*controlpb.ClusterMap, heartbeatCount int) error {
-	var replacements []rpc.Incarnation
-	for _, record := range records {
-		if other := record.DescribeIncarnation(); other.Replaces(own) {
-			replacements = append(replacements, other)
+func (l *leader) runReplacementChecks() {
+	for l.confirmation.GetTimeNs() == 0 {
+		l.compareIncarnations()
+		if !ctxtime.Sleep(l.ctx, confirmationRetryInterval) {
+			return
 		}
 	}
-	switch {
-	case max(heartbeatCount, len(records)-len(replacements)) > len(replacements):
-		return nil
-	case len(replacements) == 0:
-		// The caller repeats its call at this node, so its timeout names this cause and not a follower's redirect.
-		return fserr.New(fserr.Overloaded, "no storage node confirms that this metadata is current, "+
-			"so a restore may have replaced it; start the storage nodes")
+	for ctxtime.Sleep(l.ctx, replacementCheckInterval) {
+		l.compareIncarnations()
 	}
-	return fserr.New(fserr.Conflict, "%v; stop these metadata nodes, and list the restored ones in meta_addresses",
-		rpc.NewReplacedError(replacements[0]))
+}
+
+// compareIncarnations updates the confirmation and replacementError. It calls the storage nodes without a heartbeat.
+func (l *leader) compareIncarnations() {
+	current, confirmingCount := l.getHealth(), 0
+	var silentNodes []*controlpb.StorageNode
+	for _, storage := range current.storage {
+		switch {
+		case storage.node.State == stateRemoved:
+		case storage.hasHeartbeat:
+			confirmingCount++
+		default:
+			silentNodes = append(silentNodes, storage.node)
+		}
+	}
+	var addresses []string
+	var earliest rpc.Incarnation
+	for address, record := range l.shards.client.FetchMetadataRecords(l.ctx, silentNodes) {
+		other := record.DescribeIncarnation()
+		if !other.Replaces(current.clusterMap.DescribeIncarnation()) {
+			confirmingCount++
+		} else if addresses = append(addresses, address); len(addresses) == 1 || earliest.Replaces(other) {
+			earliest = other
+		}
+	}
+	// A restore beside confirmed metadata is a test, which may have taken a minority of the storage nodes.
+	confirmedNs := l.confirmation.GetTimeNs()
+	isTest := confirmedNs != 0 && confirmedNs < earliest.RestoredNs && confirmingCount > len(addresses)
+	if len(addresses) > 0 && !isTest {
+		slices.Sort(addresses)
+		l.replacementError.Store(fserr.New(fserr.Conflict, "%v; stop these metadata nodes, and list the restored ones "+
+			"in meta_addresses; if that restore was a test, stop its storage nodes at %s",
+			rpc.NewReplacedError(earliest), strings.Join(addresses, " and ")))
+		return
+	}
+	l.replacementError.Store(nil)
+	if confirmingCount > 0 || len(silentNodes) == 0 {
+		l.confirmation.RecordTimeNs(l.shards.client.Endpoint().Clock.Now())
+	}
 }

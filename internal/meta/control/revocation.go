@@ -119,34 +119,45 @@ func (l *leader) mayLackRevocations() bool {
 	return l.getMap().CheckUnused() == nil || len(l.listUnregisteredNodes()) > 0
 }
 
-// checkTokenOrigin refuses a join with a token that a lost cluster may have revoked. That includes a token
-// without an origin, which nothing ties to this life of the metadata.
+// checkTokenOrigin refuses a join with a token that a lost cluster may have revoked. A token without an origin may
+// predate this cluster's first start. Until a restore begins, it admits the roles that revokeOfflineJoins can revoke.
 func (l *leader) checkTokenOrigin(joining *controlpb.CertificateRecord) error {
-	origin := pki.GetTokenOrigin(joining.Token)
-	if !strings.HasPrefix(l.getMap().GetBootstrapID(), origin) || origin == "" {
+	current, origin := l.getMap(), pki.GetTokenOrigin(joining.Token)
+	isPrivileged := joining.Role == pki.RoleMeta.String() || joining.Role == pki.RoleAdmin.String()
+	hasRestoreBegun := current.GetRestoreAttempt() != 0 || current.GetReplacedClusterId() != ""
+	if !strings.HasPrefix(current.GetBootstrapID(), origin) || origin == "" && (isPrivileged || hasRestoreBegun) {
 		return fserr.New(fserr.Denied, "%s may have been revoked before these metadata nodes started empty; "+
 			"create another with 'vulcan token'", joining.Token)
 	}
 	return nil
 }
 
-// mergeLostRevocations revokes names that a lost cluster had revoked. It also revokes whoever
-// has joined with such a token, as release 0.5.0 allowed.
+// revokeOfflineJoins revokes whoever has joined the empty cluster with a token that has no origin.
+func (l *leader) revokeOfflineJoins(ctx context.Context) error {
+	return l.revokeNamesAndJoins(ctx, nil, func(token string) bool { return pki.GetTokenOrigin(token) == "" })
+}
+
+// mergeLostRevocations revokes names that a lost cluster had revoked, and whoever has joined with such a token.
 func (l *leader) mergeLostRevocations(ctx context.Context, names []string) error {
 	if len(names) == 0 {
 		return nil
 	}
+	return l.revokeNamesAndJoins(ctx, names, func(token string) bool {
+		return slices.Contains(names, token) && !slices.Contains(l.getMap().GetRevokedNames(), token)
+	})
+}
+
+// revokeNamesAndJoins revokes names, and each certificate with an unverified token that isInvalid selects.
+func (l *leader) revokeNamesAndJoins(ctx context.Context, names []string, isInvalid func(token string) bool) error {
 	l.joinMu.Lock()
 	defer l.joinMu.Unlock()
-	isNewlyRevoked := func(token string) bool {
-		return slices.Contains(names, token) && !slices.Contains(l.getMap().GetRevokedNames(), token)
-	}
 	var admittedNames []string
 	err := scanRecords(l.group.GetDB(), nameTag, func(record *controlpb.CertificateRecord) {
-		if slices.ContainsFunc(record.UnverifiedTokens, isNewlyRevoked) {
+		if slices.ContainsFunc(record.UnverifiedTokens, isInvalid) {
 			// The lost cluster may have a valid certificate with this name and another role.
 			admittedNames = append(admittedNames, pki.FormatRoleRevocation(record.Name, record.Role))
-			l.logger.Error("revoking a name that joined with a revoked token", "name", record.Name, "role", record.Role)
+			l.logger.Error("revoking a name whose join token may have been revoked",
+				"name", record.Name, "role", record.Role)
 		}
 	})
 	if err != nil {

@@ -88,6 +88,8 @@ type Options struct {
 // node has a replica of the control group.
 type Service struct {
 	*state
+	Confirmation Confirmation
+
 	options Options
 	metrics *metrics
 	links   *linkMonitor
@@ -109,7 +111,6 @@ func NewService(server *rpc.Server, options Options) *Service {
 	controlpb.OpenSession.Handle(server, serveOnLeader(s, (*leader).openSession))
 	controlpb.RenewSession.Handle(server, s.renewSession)
 	controlpb.RelayRenewals.Handle(server, serveOnLeader(s, (*leader).receiveRelayedRenewals))
-	controlpb.CheckSessionFormats.Handle(server, serveOnLeader(s, (*leader).checkSessionFormats))
 	controlpb.ReportClock.Handle(server, serveOnLeader(s, (*leader).receiveClockReport))
 	controlpb.CloseSession.Handle(server, serveOnLeader(s, (*leader).closeSession))
 	controlpb.RegisterStorage.Handle(server, serveOnLeader(s, (*leader).registerStorage))

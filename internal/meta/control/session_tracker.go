@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/base/version"
 )
 
 // sessionTracker holds what live sessions have reported to one leader. Times are
@@ -28,8 +27,6 @@ type sessionReport struct {
 	relayedAt time.Duration
 	// currentAt is the last time at which the lag was at most maxEpochLag.
 	currentAt time.Duration
-	// newestFormat is 0 until the session reports to this leader.
-	newestFormat version.Format
 }
 
 func newSessionTracker() *sessionTracker {

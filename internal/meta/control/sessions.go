@@ -29,10 +29,23 @@ func checkLength(parameter, value string) error {
 	return nil
 }
 
+// checkClientFormat refuses a client older than release 0.5.0, whose first published build has Format3.
+// The kind Conflict makes a running client stop.
+func checkClientFormat(field uint32) error {
+	if format := version.DecodeFormat(field); format < version.Format3 {
+		return fserr.New(fserr.Conflict,
+			"this client supports only format version %d; upgrade it to release 0.5.0 or later", format)
+	}
+	return nil
+}
+
 func (l *leader) openSession(
 	ctx context.Context, request *controlpb.OpenSessionRequest,
 ) (*controlpb.OpenSessionResponse, error) {
 	if err := l.checkIncarnation(ctx, request.Incarnation); err != nil {
+		return nil, err
+	}
+	if err := checkClientFormat(request.NewestFormat); err != nil {
 		return nil, err
 	}
 	if err := checkLength("session name", request.Name); err != nil {
@@ -69,6 +82,9 @@ func (l *leader) renewSession(
 	if err := l.checkIncarnation(ctx, request.Incarnation); err != nil {
 		return nil, err
 	}
+	if err := checkClientFormat(request.NewestFormat); err != nil {
+		return nil, err
+	}
 	id := ids.SessionID(request.SessionId)
 	if _, isLive := l.state.getLiveSessionName(id); !isLive {
 		// A deposed leader does not know the sessions of its successor.
@@ -82,7 +98,6 @@ func (l *leader) renewSession(
 		return nil, fserr.New(fserr.SessionExpired, "session %d has ended", id)
 	}
 	l.sessions.recordRenewal(id, ids.Epoch(request.OldestEpoch), l.getElapsed())
-	l.sessions.recordFormat(id, request.NewestFormat, l.getElapsed())
 	l.sessions.startRenewalCall(id, l.getElapsed())
 	defer func() { l.sessions.finishRenewalCall(id, l.getElapsed()) }()
 	current, err := l.waitForView(ctx, request.WaitNanoseconds, func(current view) bool {

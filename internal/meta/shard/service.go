@@ -39,8 +39,6 @@ type Router interface {
 	GetReplicaAddresses(group ids.GroupID) []string
 	// IsImpaired reports whether the node at address is giving up its leaderships.
 	IsImpaired(address string) bool
-	// CheckSessionFormats fails if a live session may be unable to use a split directory.
-	CheckSessionFormats(ctx context.Context) error
 }
 
 // Options configures a Service.

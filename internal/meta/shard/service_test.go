@@ -46,10 +46,6 @@ func (staticRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
 
 func (staticRouter) IsImpaired(string) bool { return false }
 
-func (staticRouter) CheckSessionFormats(context.Context) error {
-	return nil
-}
-
 func (r staticRouter) GetReplicaAddresses(ids.GroupID) []string {
 	return r.addresses
 }

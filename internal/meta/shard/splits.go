@@ -112,9 +112,6 @@ func (l *leader) shouldSplit(number ids.Inode, added additions) bool {
 }
 
 func (l *leader) splitDirectory(ctx context.Context, directory ids.Inode) error {
-	if err := l.service.options.Router.CheckSessionFormats(ctx); err != nil {
-		return err
-	}
 	split := &shardpb.SplitDirectory{Directory: uint64(directory), Slots: l.service.choosePartitionSlots(directory)}
 	return l.Driver.SplitDirectory(ctx, split)
 }

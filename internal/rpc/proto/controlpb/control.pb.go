@@ -105,7 +105,9 @@ func (x *GetMapRequest) GetRaftClusterId() uint64 {
 type GetMapResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A delta against known_version. Absent if the server has nothing newer.
-	Map           *ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Map *ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	// As in MetadataHeartbeatRequest, and only in the response to one.
+	ConfirmedNs   int64 `protobuf:"varint,2,opt,name=confirmed_ns,json=confirmedNs,proto3" json:"confirmed_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *GetMapResponse) GetMap() *ClusterMap {
 		return x.Map
 	}
 	return nil
+}
+
+func (x *GetMapResponse) GetConfirmedNs() int64 {
+	if x != nil {
+		return x.ConfirmedNs
+	}
+	return 0
 }
 
 type OpenSessionRequest struct {
@@ -384,80 +393,6 @@ func (x *RenewSessionRequest) GetNewestFormat() uint32 {
 	return 0
 }
 
-// CheckSessionFormats fails with the kind Conflict unless every live session has reported
-// format version 2. The answer may be stale.
-type CheckSessionFormatsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckSessionFormatsRequest) Reset() {
-	*x = CheckSessionFormatsRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckSessionFormatsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckSessionFormatsRequest) ProtoMessage() {}
-
-func (x *CheckSessionFormatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckSessionFormatsRequest.ProtoReflect.Descriptor instead.
-func (*CheckSessionFormatsRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{5}
-}
-
-type CheckSessionFormatsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckSessionFormatsResponse) Reset() {
-	*x = CheckSessionFormatsResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckSessionFormatsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckSessionFormatsResponse) ProtoMessage() {}
-
-func (x *CheckSessionFormatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckSessionFormatsResponse.ProtoReflect.Descriptor instead.
-func (*CheckSessionFormatsResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{6}
-}
-
 type RenewSessionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -469,7 +404,7 @@ type RenewSessionResponse struct {
 
 func (x *RenewSessionResponse) Reset() {
 	*x = RenewSessionResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[7]
+	mi := &file_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +416,7 @@ func (x *RenewSessionResponse) String() string {
 func (*RenewSessionResponse) ProtoMessage() {}
 
 func (x *RenewSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[7]
+	mi := &file_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +429,7 @@ func (x *RenewSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionResponse.ProtoReflect.Descriptor instead.
 func (*RenewSessionResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewSessionResponse) GetEpoch() uint64 {
@@ -521,7 +456,7 @@ type CloseSessionRequest struct {
 
 func (x *CloseSessionRequest) Reset() {
 	*x = CloseSessionRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[8]
+	mi := &file_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +468,7 @@ func (x *CloseSessionRequest) String() string {
 func (*CloseSessionRequest) ProtoMessage() {}
 
 func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[8]
+	mi := &file_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +481,7 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CloseSessionRequest) GetSessionId() uint64 {
@@ -571,7 +506,7 @@ type CloseSessionResponse struct {
 
 func (x *CloseSessionResponse) Reset() {
 	*x = CloseSessionResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[9]
+	mi := &file_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +518,7 @@ func (x *CloseSessionResponse) String() string {
 func (*CloseSessionResponse) ProtoMessage() {}
 
 func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[9]
+	mi := &file_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +531,7 @@ func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionResponse.ProtoReflect.Descriptor instead.
 func (*CloseSessionResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 // RegisterStorageRequest announces a storage process. The name is the node's
@@ -627,7 +562,7 @@ type RegisterStorageRequest struct {
 
 func (x *RegisterStorageRequest) Reset() {
 	*x = RegisterStorageRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[10]
+	mi := &file_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +574,7 @@ func (x *RegisterStorageRequest) String() string {
 func (*RegisterStorageRequest) ProtoMessage() {}
 
 func (x *RegisterStorageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[10]
+	mi := &file_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +587,7 @@ func (x *RegisterStorageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStorageRequest.ProtoReflect.Descriptor instead.
 func (*RegisterStorageRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegisterStorageRequest) GetName() string {
@@ -743,7 +678,7 @@ type RegisterStorageResponse struct {
 
 func (x *RegisterStorageResponse) Reset() {
 	*x = RegisterStorageResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[11]
+	mi := &file_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +690,7 @@ func (x *RegisterStorageResponse) String() string {
 func (*RegisterStorageResponse) ProtoMessage() {}
 
 func (x *RegisterStorageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[11]
+	mi := &file_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +703,7 @@ func (x *RegisterStorageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStorageResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStorageResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegisterStorageResponse) GetNodeId() uint32 {
@@ -838,7 +773,7 @@ type StorageReport struct {
 
 func (x *StorageReport) Reset() {
 	*x = StorageReport{}
-	mi := &file_controlpb_control_proto_msgTypes[12]
+	mi := &file_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +785,7 @@ func (x *StorageReport) String() string {
 func (*StorageReport) ProtoMessage() {}
 
 func (x *StorageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[12]
+	mi := &file_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +798,7 @@ func (x *StorageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageReport.ProtoReflect.Descriptor instead.
 func (*StorageReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StorageReport) GetCapacityBytes() uint64 {
@@ -1038,7 +973,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +985,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +998,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DiskReport) GetDirectory() string {
@@ -1132,7 +1067,7 @@ type TransferReport struct {
 
 func (x *TransferReport) Reset() {
 	*x = TransferReport{}
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1079,7 @@ func (x *TransferReport) String() string {
 func (*TransferReport) ProtoMessage() {}
 
 func (x *TransferReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1092,7 @@ func (x *TransferReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferReport.ProtoReflect.Descriptor instead.
 func (*TransferReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransferReport) GetPeerId() uint32 {
@@ -1215,7 +1150,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1162,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1175,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeartbeatRequest) GetNodeId() uint32 {
@@ -1311,7 +1246,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1258,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1271,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatResponse) GetMap() *ClusterMap {
@@ -1377,13 +1312,15 @@ type MetadataHeartbeatRequest struct {
 	FollowedGroups []*GroupReport `protobuf:"bytes,15,rep,name=followed_groups,json=followedGroups,proto3" json:"followed_groups,omitempty"`
 	// The id that this process has in the map while node_id is 0. After its removal, it must not register again.
 	RegisteredNodeId uint32 `protobuf:"varint,20,opt,name=registered_node_id,json=registeredNodeId,proto3" json:"registered_node_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When a storage node first confirmed the metadata to the running metadata nodes, or 0. Absent in release 0.5.0.
+	ConfirmedNs   int64 `protobuf:"varint,21,opt,name=confirmed_ns,json=confirmedNs,proto3" json:"confirmed_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetadataHeartbeatRequest) Reset() {
 	*x = MetadataHeartbeatRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[17]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1332,7 @@ func (x *MetadataHeartbeatRequest) String() string {
 func (*MetadataHeartbeatRequest) ProtoMessage() {}
 
 func (x *MetadataHeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[17]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1345,7 @@ func (x *MetadataHeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataHeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*MetadataHeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MetadataHeartbeatRequest) GetNodeId() uint32 {
@@ -1502,6 +1439,13 @@ func (x *MetadataHeartbeatRequest) GetRegisteredNodeId() uint32 {
 	return 0
 }
 
+func (x *MetadataHeartbeatRequest) GetConfirmedNs() int64 {
+	if x != nil {
+		return x.ConfirmedNs
+	}
+	return 0
+}
+
 // MetadataDiskReport is the condition of a metadata node's disk.
 type MetadataDiskReport struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1529,7 +1473,7 @@ type MetadataDiskReport struct {
 
 func (x *MetadataDiskReport) Reset() {
 	*x = MetadataDiskReport{}
-	mi := &file_controlpb_control_proto_msgTypes[18]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1485,7 @@ func (x *MetadataDiskReport) String() string {
 func (*MetadataDiskReport) ProtoMessage() {}
 
 func (x *MetadataDiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[18]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1498,7 @@ func (x *MetadataDiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataDiskReport.ProtoReflect.Descriptor instead.
 func (*MetadataDiskReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MetadataDiskReport) GetAvailableBytes() uint64 {
@@ -1648,7 +1592,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_controlpb_control_proto_msgTypes[19]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1604,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[19]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1617,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupReport) GetGroupId() uint32 {
@@ -1742,7 +1686,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[20]
+	mi := &file_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1698,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[20]
+	mi := &file_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1711,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetUsageRequest) GetProject() uint64 {
@@ -1793,7 +1737,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_controlpb_control_proto_msgTypes[21]
+	mi := &file_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1749,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[21]
+	mi := &file_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1762,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Usage) GetCapacityBytes() uint64 {
@@ -1873,7 +1817,7 @@ type RecordNamesRequest struct {
 
 func (x *RecordNamesRequest) Reset() {
 	*x = RecordNamesRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[22]
+	mi := &file_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1829,7 @@ func (x *RecordNamesRequest) String() string {
 func (*RecordNamesRequest) ProtoMessage() {}
 
 func (x *RecordNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[22]
+	mi := &file_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1842,7 @@ func (x *RecordNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordNamesRequest.ProtoReflect.Descriptor instead.
 func (*RecordNamesRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordNamesRequest) GetCertificates() []*CertificateRecord {
@@ -1938,7 +1882,7 @@ type RecordNamesResponse struct {
 
 func (x *RecordNamesResponse) Reset() {
 	*x = RecordNamesResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[23]
+	mi := &file_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +1894,7 @@ func (x *RecordNamesResponse) String() string {
 func (*RecordNamesResponse) ProtoMessage() {}
 
 func (x *RecordNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[23]
+	mi := &file_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +1907,7 @@ func (x *RecordNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordNamesResponse.ProtoReflect.Descriptor instead.
 func (*RecordNamesResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordNamesResponse) GetRestoreAttempt() uint64 {
@@ -1983,9 +1927,10 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12)\n" +
 	"\x10wait_nanoseconds\x18\x03 \x01(\x03R\x0fwaitNanoseconds\x12$\n" +
 	"\x0eis_header_only\x18\x0f \x01(\bR\fisHeaderOnly\x12&\n" +
-	"\x0fraft_cluster_id\x18\x10 \x01(\x06R\rraftClusterId\">\n" +
+	"\x0fraft_cluster_id\x18\x10 \x01(\x06R\rraftClusterId\"a\n" +
 	"\x0eGetMapResponse\x12,\n" +
-	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\x9b\x01\n" +
+	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12!\n" +
+	"\fconfirmed_ns\x18\x02 \x01(\x03R\vconfirmedNs\"\x9b\x01\n" +
 	"\x12OpenSessionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12 \n" +
@@ -2006,9 +1951,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x11known_map_version\x18\x04 \x01(\x04R\x0fknownMapVersion\x12)\n" +
 	"\x10wait_nanoseconds\x18\x05 \x01(\x03R\x0fwaitNanoseconds\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\tR\vincarnation\x12#\n" +
-	"\rnewest_format\x18\x0f \x01(\rR\fnewestFormat\"\x1c\n" +
-	"\x1aCheckSessionFormatsRequest\"\x1d\n" +
-	"\x1bCheckSessionFormatsResponse\"Z\n" +
+	"\rnewest_format\x18\x0f \x01(\rR\fnewestFormat\"Z\n" +
 	"\x14RenewSessionResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"V\n" +
@@ -2093,7 +2036,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x10recovery_version\x18\b \x01(\x04R\x0frecoveryVersion\"p\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
-	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xb6\x04\n" +
+	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xd9\x04\n" +
 	"\x18MetadataHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2108,7 +2051,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	" \x01(\v2\".vulcan.control.MetadataDiskReportR\x04disk\x12#\n" +
 	"\rrevoked_names\x18\v \x03(\tR\frevokedNames\x12D\n" +
 	"\x0ffollowed_groups\x18\x0f \x03(\v2\x1b.vulcan.control.GroupReportR\x0efollowedGroups\x12,\n" +
-	"\x12registered_node_id\x18\x14 \x01(\rR\x10registeredNodeId\"\x9e\x03\n" +
+	"\x12registered_node_id\x18\x14 \x01(\rR\x10registeredNodeId\x12!\n" +
+	"\fconfirmed_ns\x18\x15 \x01(\x03R\vconfirmedNs\"\x9e\x03\n" +
 	"\x12MetadataDiskReport\x12'\n" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x15\n" +
 	"\x06is_low\x18\x02 \x01(\bR\x05isLow\x12\x17\n" +
@@ -2164,51 +2108,49 @@ func file_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_controlpb_control_proto_rawDescData
 }
 
-var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_controlpb_control_proto_goTypes = []any{
-	(*GetMapRequest)(nil),               // 0: vulcan.control.GetMapRequest
-	(*GetMapResponse)(nil),              // 1: vulcan.control.GetMapResponse
-	(*OpenSessionRequest)(nil),          // 2: vulcan.control.OpenSessionRequest
-	(*OpenSessionResponse)(nil),         // 3: vulcan.control.OpenSessionResponse
-	(*RenewSessionRequest)(nil),         // 4: vulcan.control.RenewSessionRequest
-	(*CheckSessionFormatsRequest)(nil),  // 5: vulcan.control.CheckSessionFormatsRequest
-	(*CheckSessionFormatsResponse)(nil), // 6: vulcan.control.CheckSessionFormatsResponse
-	(*RenewSessionResponse)(nil),        // 7: vulcan.control.RenewSessionResponse
-	(*CloseSessionRequest)(nil),         // 8: vulcan.control.CloseSessionRequest
-	(*CloseSessionResponse)(nil),        // 9: vulcan.control.CloseSessionResponse
-	(*RegisterStorageRequest)(nil),      // 10: vulcan.control.RegisterStorageRequest
-	(*RegisterStorageResponse)(nil),     // 11: vulcan.control.RegisterStorageResponse
-	(*StorageReport)(nil),               // 12: vulcan.control.StorageReport
-	(*DiskReport)(nil),                  // 13: vulcan.control.DiskReport
-	(*TransferReport)(nil),              // 14: vulcan.control.TransferReport
-	(*HeartbeatRequest)(nil),            // 15: vulcan.control.HeartbeatRequest
-	(*HeartbeatResponse)(nil),           // 16: vulcan.control.HeartbeatResponse
-	(*MetadataHeartbeatRequest)(nil),    // 17: vulcan.control.MetadataHeartbeatRequest
-	(*MetadataDiskReport)(nil),          // 18: vulcan.control.MetadataDiskReport
-	(*GroupReport)(nil),                 // 19: vulcan.control.GroupReport
-	(*GetUsageRequest)(nil),             // 20: vulcan.control.GetUsageRequest
-	(*Usage)(nil),                       // 21: vulcan.control.Usage
-	(*RecordNamesRequest)(nil),          // 22: vulcan.control.RecordNamesRequest
-	(*RecordNamesResponse)(nil),         // 23: vulcan.control.RecordNamesResponse
-	(*ClusterMap)(nil),                  // 24: vulcan.control.ClusterMap
-	(*SegmentCounts)(nil),               // 25: vulcan.control.SegmentCounts
-	(*GCCycle)(nil),                     // 26: vulcan.control.GCCycle
-	(*CertificateRecord)(nil),           // 27: vulcan.control.CertificateRecord
+	(*GetMapRequest)(nil),            // 0: vulcan.control.GetMapRequest
+	(*GetMapResponse)(nil),           // 1: vulcan.control.GetMapResponse
+	(*OpenSessionRequest)(nil),       // 2: vulcan.control.OpenSessionRequest
+	(*OpenSessionResponse)(nil),      // 3: vulcan.control.OpenSessionResponse
+	(*RenewSessionRequest)(nil),      // 4: vulcan.control.RenewSessionRequest
+	(*RenewSessionResponse)(nil),     // 5: vulcan.control.RenewSessionResponse
+	(*CloseSessionRequest)(nil),      // 6: vulcan.control.CloseSessionRequest
+	(*CloseSessionResponse)(nil),     // 7: vulcan.control.CloseSessionResponse
+	(*RegisterStorageRequest)(nil),   // 8: vulcan.control.RegisterStorageRequest
+	(*RegisterStorageResponse)(nil),  // 9: vulcan.control.RegisterStorageResponse
+	(*StorageReport)(nil),            // 10: vulcan.control.StorageReport
+	(*DiskReport)(nil),               // 11: vulcan.control.DiskReport
+	(*TransferReport)(nil),           // 12: vulcan.control.TransferReport
+	(*HeartbeatRequest)(nil),         // 13: vulcan.control.HeartbeatRequest
+	(*HeartbeatResponse)(nil),        // 14: vulcan.control.HeartbeatResponse
+	(*MetadataHeartbeatRequest)(nil), // 15: vulcan.control.MetadataHeartbeatRequest
+	(*MetadataDiskReport)(nil),       // 16: vulcan.control.MetadataDiskReport
+	(*GroupReport)(nil),              // 17: vulcan.control.GroupReport
+	(*GetUsageRequest)(nil),          // 18: vulcan.control.GetUsageRequest
+	(*Usage)(nil),                    // 19: vulcan.control.Usage
+	(*RecordNamesRequest)(nil),       // 20: vulcan.control.RecordNamesRequest
+	(*RecordNamesResponse)(nil),      // 21: vulcan.control.RecordNamesResponse
+	(*ClusterMap)(nil),               // 22: vulcan.control.ClusterMap
+	(*SegmentCounts)(nil),            // 23: vulcan.control.SegmentCounts
+	(*GCCycle)(nil),                  // 24: vulcan.control.GCCycle
+	(*CertificateRecord)(nil),        // 25: vulcan.control.CertificateRecord
 }
 var file_controlpb_control_proto_depIdxs = []int32{
-	24, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
-	24, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
-	24, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
-	14, // 3: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
-	13, // 4: vulcan.control.StorageReport.disks:type_name -> vulcan.control.DiskReport
-	25, // 5: vulcan.control.TransferReport.segments:type_name -> vulcan.control.SegmentCounts
-	12, // 6: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
-	24, // 7: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
-	26, // 8: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
-	19, // 9: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
-	18, // 10: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
-	19, // 11: vulcan.control.MetadataHeartbeatRequest.followed_groups:type_name -> vulcan.control.GroupReport
-	27, // 12: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
+	22, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
+	22, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
+	22, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
+	12, // 3: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
+	11, // 4: vulcan.control.StorageReport.disks:type_name -> vulcan.control.DiskReport
+	23, // 5: vulcan.control.TransferReport.segments:type_name -> vulcan.control.SegmentCounts
+	10, // 6: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
+	22, // 7: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
+	24, // 8: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
+	17, // 9: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
+	16, // 10: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
+	17, // 11: vulcan.control.MetadataHeartbeatRequest.followed_groups:type_name -> vulcan.control.GroupReport
+	25, // 12: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -2231,7 +2173,7 @@ func file_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_control_proto_rawDesc), len(file_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

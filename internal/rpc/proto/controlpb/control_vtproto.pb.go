@@ -47,6 +47,7 @@ func (m *GetMapResponse) CloneVT() *GetMapResponse {
 	}
 	r := new(GetMapResponse)
 	r.Map = m.Map.CloneVT()
+	r.ConfirmedNs = m.ConfirmedNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -118,38 +119,6 @@ func (m *RenewSessionRequest) CloneVT() *RenewSessionRequest {
 }
 
 func (m *RenewSessionRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *CheckSessionFormatsRequest) CloneVT() *CheckSessionFormatsRequest {
-	if m == nil {
-		return (*CheckSessionFormatsRequest)(nil)
-	}
-	r := new(CheckSessionFormatsRequest)
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *CheckSessionFormatsRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *CheckSessionFormatsResponse) CloneVT() *CheckSessionFormatsResponse {
-	if m == nil {
-		return (*CheckSessionFormatsResponse)(nil)
-	}
-	r := new(CheckSessionFormatsResponse)
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *CheckSessionFormatsResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -404,6 +373,7 @@ func (m *MetadataHeartbeatRequest) CloneVT() *MetadataHeartbeatRequest {
 	r.NewestFormat = m.NewestFormat
 	r.Disk = m.Disk.CloneVT()
 	r.RegisteredNodeId = m.RegisteredNodeId
+	r.ConfirmedNs = m.ConfirmedNs
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -634,6 +604,9 @@ func (this *GetMapResponse) EqualVT(that *GetMapResponse) bool {
 	if !this.Map.EqualVT(that.Map) {
 		return false
 	}
+	if this.ConfirmedNs != that.ConfirmedNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -732,38 +705,6 @@ func (this *RenewSessionRequest) EqualVT(that *RenewSessionRequest) bool {
 
 func (this *RenewSessionRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RenewSessionRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *CheckSessionFormatsRequest) EqualVT(that *CheckSessionFormatsRequest) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *CheckSessionFormatsRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*CheckSessionFormatsRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *CheckSessionFormatsResponse) EqualVT(that *CheckSessionFormatsResponse) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *CheckSessionFormatsResponse) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*CheckSessionFormatsResponse)
 	if !ok {
 		return false
 	}
@@ -1231,6 +1172,9 @@ func (this *MetadataHeartbeatRequest) EqualVT(that *MetadataHeartbeatRequest) bo
 	if this.RegisteredNodeId != that.RegisteredNodeId {
 		return false
 	}
+	if this.ConfirmedNs != that.ConfirmedNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1575,6 +1519,11 @@ func (m *GetMapResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedNs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Map != nil {
 		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1767,72 +1716,6 @@ func (m *RenewSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionId))
 		i--
 		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *CheckSessionFormatsRequest) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *CheckSessionFormatsRequest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *CheckSessionFormatsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *CheckSessionFormatsResponse) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *CheckSessionFormatsResponse) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *CheckSessionFormatsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
 	}
 	return len(dAtA) - i, nil
 }
@@ -2604,6 +2487,13 @@ func (m *MetadataHeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.RegisteredNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegisteredNodeId))
 		i--
@@ -3204,6 +3094,9 @@ func (m *GetMapResponse) SizeVT() (n int) {
 		l = m.Map.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ConfirmedNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3283,26 +3176,6 @@ func (m *RenewSessionRequest) SizeVT() (n int) {
 	if m.NewestFormat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
 	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *CheckSessionFormatsRequest) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *CheckSessionFormatsResponse) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
 	n += len(m.unknownFields)
 	return n
 }
@@ -3680,6 +3553,9 @@ func (m *MetadataHeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.RegisteredNodeId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RegisteredNodeId))
+	}
+	if m.ConfirmedNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4062,6 +3938,25 @@ func (m *GetMapResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedNs", wireType)
+			}
+			m.ConfirmedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4543,108 +4438,6 @@ func (m *RenewSessionRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *CheckSessionFormatsRequest) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: CheckSessionFormatsRequest: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CheckSessionFormatsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *CheckSessionFormatsResponse) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: CheckSessionFormatsResponse: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CheckSessionFormatsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7093,6 +6886,25 @@ func (m *MetadataHeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RegisteredNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedNs", wireType)
+			}
+			m.ConfirmedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -35,8 +35,7 @@ var (
 	RelayRenewals = rpc.NewMethod[RelayRenewalsRequest, RelayRenewalsResponse](416,
 		"control.RelayRenewals", pki.RoleMeta)
 
-	CheckSessionFormats = rpc.NewMethod[CheckSessionFormatsRequest, CheckSessionFormatsResponse](
-		418, "control.CheckSessionFormats", pki.RoleMeta)
+	// The id 418 is reserved: release 0.5.0 calls it before a split, and postpones the split after an error.
 
 	GetStatus    = rpc.NewMethod[GetStatusRequest, Status](420, "control.GetStatus", allRoles)
 	SetNodeState = rpc.NewMethod[SetNodeStateRequest, SetNodeStateResponse](421, "control.SetNodeState", pki.RoleAdmin)
