@@ -53,11 +53,21 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 	if err := fs.refuseNFSExport(&input.InHeader); err != nil {
 		return fs.toStatus(err)
 	}
-	if err := fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, namespacepb.AccessRead); err != nil {
-		return fs.toStatus(err)
+	open := func(ctx context.Context) error {
+		if err := fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, namespacepb.AccessRead); err != nil {
+			return err
+		}
+		// The kernel holds the directory's lock during READDIR, but not now.
+		return fs.client.Meta.PrefetchListing(ctx, n.inode.number)
 	}
-	// The kernel holds the directory's lock during READDIR, but not now.
-	if err := fs.client.Meta.PrefetchListing(ctx, n.inode.number); err != nil {
+	// opendir sets O_NONBLOCK too, but its callers expect it to wait.
+	isNonBlocking := input.Flags&(syscall.O_NONBLOCK|syscall.O_DIRECTORY) == syscall.O_NONBLOCK
+	if isTimeout := false; !isNonBlocking || input.NodeId != fuse.FUSE_ROOT_ID {
+		err = open(ctx)
+	} else if isTimeout, err = fs.rootOutage.callWithTimeout(ctx, open); isTimeout {
+		return fuse.EAGAIN
+	}
+	if err != nil {
 		return fs.toStatus(err)
 	}
 	out.Fh = fs.lastID.Add(1)
