@@ -74,7 +74,7 @@ the cluster keeps the backup's blocks until 'vulcan backup release'.`,
 				var summary backupfile.Summary
 				bar := newProgressBar("Writing", -1, progressbar.OptionShowBytes(true))
 				isCreated := false
-				err := durablefile.WriteWith(path, 0o600, func(file *os.File) (err error) {
+				err := backupfile.WriteFile(path, func(file *os.File) (err error) {
 					output := backupOutput{io.MultiWriter(file, bar), file}
 					summary, err = backupfile.Create(command.Context(), client, output)
 					isCreated = err == nil

@@ -17,29 +17,25 @@ var ErrNameNotDurable = errors.New("the new file may not survive a power loss")
 
 // Write replaces the file at path with contents.
 func Write(path string, contents []byte, permissions fs.FileMode) error {
-	return WriteWith(path, permissions, func(file *os.File) error {
-		_, err := file.Write(contents)
-		return err
-	})
-}
-
-// WriteWith replaces the file at path with the output of write, unless that fails.
-func WriteWith(path string, permissions fs.FileMode, write func(*os.File) error) error {
-	directoryPath := filepath.Dir(path)
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directoryPath),
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)),
 		renameio.WithPermissions(permissions))
 	if err != nil {
 		return err
 	}
 	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file of a failed write.
-	if err := write(file.File); err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	if _, err := file.Write(contents); err != nil {
 		return err
 	}
 	// renameio syncs the contents, but not the new name.
-	directory, err := os.Open(directoryPath)
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return SyncName(path)
+}
+
+// SyncName makes the directory entry of path durable, or returns ErrNameNotDurable.
+func SyncName(path string) error {
+	directory, err := os.Open(filepath.Dir(path))
 	if err == nil {
 		defer directory.Close()
 		err = directory.Sync()
