@@ -197,7 +197,11 @@ func testAppendersLoseNothing(f fixture) {
 	f.b.openFile(flags).writeText("1").closeFile()
 	second.closeFile()
 	first.closeFile()
-	require.Equal(f, "123", f.b.loadFile())
+	expected := "123"
+	if f.usesMounts {
+		expected = "132" // The appends of one mount keep the order of their calls.
+	}
+	require.Equal(f, expected, f.b.loadFile())
 }
 
 // Samba refuses a durable reconnect if the times differ from those before its close.

@@ -24,8 +24,9 @@ func (g generator) generateAppendsAndResizes() program {
 		allocation.Flags = chooseOne(g, 0, unix.FALLOC_FL_KEEP_SIZE|unix.FALLOC_FL_PUNCH_HOLE)
 		return chooseOne(g,
 			newStep(appending), newStep(appending),
-			// The kernel chooses the offset of the first append before that saves the resizes.
-			newStep(appending, appending, call{Name: "lseek", Slot: appending.Slot, Flags: unix.SEEK_CUR}),
+			// After another open's resize, only SEEK_END or fstat corrects the offset that appends leave.
+			newStep(appending, call{Name: "lseek", Slot: appending.Slot, Flags: unix.SEEK_END},
+				appending, call{Name: "lseek", Slot: appending.Slot, Flags: unix.SEEK_CUR}),
 			newStep(appending, g.drawRead(g.IntN(appenderCount))),
 			newStep(allocation), newStep(allocation),
 			newStep(call{Name: "ftruncate", Slot: slot, Offset: g.drawOffset()}),

@@ -82,8 +82,8 @@ func testMappingWithoutDescriptorReplacesEarlierSave(t *testing.T, f fixture) {
 }
 
 func testHandOffAfterAnotherSaveKeepsWrittenBytes(t *testing.T, f fixture) {
-	// Bytes from before the other mount's save are not handed off, so the last save wins as a whole.
-	for writeTime, expected := range map[string]string{"before": "result;", "after": "result;footer"} {
+	// Bytes from before the other mount's save are not handed off, so their save would remove the child's append.
+	for writeTime, expected := range map[string]string{"before": "other;footer", "after": "result;footer"} {
 		job := startSteppedProgram(t, f.a, `
 name = sys.argv[1]
 output = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
@@ -94,7 +94,12 @@ wait_for_resume()
 if name == "after":
     os.write(output, b"result;")
 subprocess.run(["sh", "-c", "printf footer >>" + name], check=True)
-os.close(output)`, writeTime)
+try:
+    os.close(output)
+    assert name == "after"
+except OSError as error:
+    import errno
+    assert name == "before" and error.errno == errno.EIO`, writeTime)
 		job.requireLine("opened")
 		_, b := f.getPaths(writeTime)
 		saveFile(t, b, "other;")

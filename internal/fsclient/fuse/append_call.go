@@ -15,8 +15,8 @@ import (
 func (fs *fileSystem) findCallPart(h *openfile.Handle, input *fuse.WriteIn) openfile.CallPart {
 	maxBytes, pageBytes := fs.options.limits.requestBytes, os.Getpagesize()
 	maxPageCount, end := maxBytes/pageBytes, input.Offset+uint64(input.Size)
-	// The kernel ends a direct request at maxPageCount user pages, each of which may hold one byte of a vector. A cached
-	// request ends at a page boundary of the file.
+	// The kernel ends a direct request at maxPageCount user pages, each of which may hold one byte of a vector.
+	// A cached request ends at a page boundary of the file.
 	if h.UsesDirectIO() && int(input.Size) < maxPageCount ||
 		!h.UsesDirectIO() && int(input.Size) < maxBytes && end%uint64(pageBytes) != 0 {
 		return openfile.LastPart

@@ -43,8 +43,8 @@ func (v *View) getFixedSizeLocked() int64 {
 	return math.MaxInt64
 }
 
-// readFixedBytes calls read, which reads the content of v and returns the end of its result. If that may include unsaved
-// appends, it saves them and calls read again, while no append can begin.
+// readFixedBytes calls read, which reads the content of v and returns the end of its result. If that may include
+// unsaved appends, it saves them and calls read again, while no append can begin.
 func (v *View) readFixedBytes(ctx context.Context, read func() (end int64, _ error)) error {
 	f := v.file
 	f.mu.Lock()
@@ -62,7 +62,8 @@ func (v *View) readFixedBytes(ctx context.Context, read func() (end int64, _ err
 		f.saveOtherAppends(saveCtx, nil)
 	}
 	if err := saveCtx.Err(); errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("read of inode %d: its appends were not saved within client.timeout: %w", f.number, syscall.EIO)
+		return fmt.Errorf("read of inode %d: its appends were not saved within client.timeout: %w",
+			f.number, syscall.EIO)
 	} else if err != nil {
 		return err
 	}

@@ -66,7 +66,9 @@ func (h *Handle) readContentPages(ctx context.Context, buffer []byte, offset int
 	})
 }
 
-func (h *Handle) readAndRecordPadding(ctx context.Context, buffer []byte, offset int64) (filedata.BorrowedBytes, error) {
+func (h *Handle) readAndRecordPadding(
+	ctx context.Context, buffer []byte, offset int64,
+) (filedata.BorrowedBytes, error) {
 	f, v := h.file, h.view
 	v.recordMissingPages(offset, int64(len(buffer)))
 	for {

@@ -84,5 +84,6 @@ func (w *workingCopy) saveLog(ctx context.Context, previousSize int64) error {
 	if count == 0 {
 		return nil
 	}
-	return w.commit(ctx, filedata.SaveOptions{IsConditional: true, UnsavedTailBytes: status.Size - start - int64(count)})
+	unsavedBytes := status.Size - start - int64(count)
+	return w.commit(ctx, filedata.SaveOptions{IsConditional: true, UnsavedTailBytes: unsavedBytes})
 }

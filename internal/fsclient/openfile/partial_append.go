@@ -36,7 +36,8 @@ type partialAppend struct {
 	// length counts its unsaved bytes, which are the last of the working copy. File.mu guards it and lastPart.
 	length   int64
 	lastPart CallPart
-	// done is closed when it no longer is workingCopy.partialAppend. probe closes awaited, and waits for the inode lock.
+	// done is closed when it no longer is workingCopy.partialAppend.
+	// probe closes awaited, and waits for the inode lock.
 	done, awaited chan struct{}
 	probe         sync.Once
 }
@@ -119,8 +120,8 @@ func (f *File) lockAppends(ctx context.Context) error {
 	return nil
 }
 
-// waitForRunningAppend waits for the end of the present partial append, unless the request ctx may belong to it. It ends
-// one whose thread has exited, or that makes no progress. The caller does not hold w.mu.
+// waitForRunningAppend waits for the end of the present partial append, unless the request ctx may belong to it.
+// It ends one whose thread has exited, or that makes no progress. The caller does not hold w.mu.
 func (w *workingCopy) waitForRunningAppend(ctx context.Context) error {
 	f := w.file
 	partial := evaluate(f, func() *partialAppend { return w.partialAppend })
