@@ -34,6 +34,8 @@ stores sends a READ, at which a clean open takes the mapped copy. That also made
 - At first a write evicted its siblings' pages up to the end of the file. With three busy siblings that deadlocked with their READ
   requests, and writes returned before they were visible. It now evicts only the cached pages that it has changed.
 - A new working copy at first counted as a continuation of every older version, so an old mapping joined it. The contract suite found that.
+- Open (sibling-eviction-timeout): on Linux 6.12, `TestOpensThatPrecedeAMapping/ConcurrentCallsOnThreeInodesSeeEarlierOnes` failed in its
+  one run, because evictions exceeded 5 s. It was not traced. Only kernels before 6.16 use `DrainPages`, so that is the first suspect.
 
 ## The wait for a mapping
 
