@@ -1,7 +1,6 @@
 package posix
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -16,7 +15,8 @@ func commitWithFailingSave(t *testing.T, journalMode string) string {
 	f := newFixture(t, startCluster(t))
 	runShell(t, f.b, `python3 -c "$1"`,
 		`import sqlite3; sqlite3.connect("db").executescript("create table t(a); create table unchanged(a)")`)
-	openFile(t, f.a+"/db", os.O_RDWR)
+	// A writer in an ancestor of the SQLite process would give it ESTALE.
+	startOpeningJob(t, f, `open("db", O_RDWR)`)
 	startSuccessor(t, f, unix.SIGTERM)
 	return runShell(t, f.a, `python3 -c "$@"`, `
 import sqlite3, sys

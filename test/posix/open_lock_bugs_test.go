@@ -17,6 +17,7 @@ func TestOpenLockBugs(t *testing.T) {
 		testDirectoryLockExcludesAnotherMount,
 		testLostLockFencesExactlyTheDescendantsOfItsHolder,
 		testLostLockFencesTheSavesOfKilledProcesses,
+		testLostLockFencesKilledProcessesBeforeTheirDeadline,
 		testSaveInExecvePrecedesTheNextLockHolder,
 	)
 }
@@ -92,7 +93,7 @@ signal.pause()
 }
 
 func testLostLockFencesTheSavesOfKilledProcesses(t *testing.T, f fixture) {
-	const metric = "vulcan_client_failed_writers_total"
+	const metric = "vulcan_client_discarded_saves_total"
 	holder := startSteppedProgram(t, f.a, `
 fcntl.flock(os.open("lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
 child = os.fork()
@@ -106,7 +107,7 @@ if child:
 signal.pause()`)
 	holder.requireLine("written")
 	holder.requireLine("written")
-	failureCount, resumeStorage := f.readMetric(t, 0, metric), f.pauseStorageNodes(t)
+	discardedCount, resumeStorage := f.readMetric(t, 0, metric), f.pauseStorageNodes(t)
 	holder.resumeProgram()
 	waitUntil(t, "the holder has exited", holder.hasExited)
 	runWhilePaused(t, f, 0, func() {
@@ -116,9 +117,33 @@ signal.pause()`)
 	resumeStorage()
 	getSavedBytes := func() int64 { return statPath(t, f.b+"/holder").Size + statPath(t, f.b+"/child").Size }
 	waitUntil(t, "the saves have ended", func() bool {
-		return f.readMetric(t, 0, metric) >= failureCount+2 || getSavedBytes() > 0
+		return f.readMetric(t, 0, metric) >= discardedCount+2 || getSavedBytes() > 0
 	})
 	require.Zero(t, getSavedBytes())
+}
+
+func testLostLockFencesKilledProcessesBeforeTheirDeadline(t *testing.T, f fixture) {
+	holder := startSteppedProgram(t, f.a, `
+fcntl.flock(os.open("lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+name = "holder" if os.fork() else "child"
+os.write(os.open(name, os.O_WRONLY | os.O_CREAT | os.O_APPEND), os.urandom(100000))
+os.write(1, b"written\n")
+signal.pause()`)
+	holder.requireLine("written")
+	holder.requireLine("written")
+	resumeStorage := f.pauseStorageNodes(t)
+	require.NoError(t, unix.Kill(-holder.command.Process.Pid, unix.SIGKILL))
+	time.Sleep(blockedCallDuration)
+	require.False(t, holder.hasExited())
+	runWhilePaused(t, f, 0, func() {
+		require.NoError(t, unix.Flock(int(openFile(t, f.b+"/lock", os.O_RDWR).Fd()), unix.LOCK_EX))
+	})
+	waitUntil(t, "the mount has a new session", func() bool { return os.MkdirAll(f.a+"/directory", 0o755) == nil })
+	resumeStorage()
+	waitUntil(t, "the holder has exited", holder.hasExited)
+	require.Empty(t, <-holder.lines, "the child's exit closes the pipe")
+	require.Zero(t, statPath(t, f.b+"/holder").Size)
+	require.Zero(t, statPath(t, f.b+"/child").Size)
 }
 
 func testSaveInExecvePrecedesTheNextLockHolder(t *testing.T, f fixture) {
