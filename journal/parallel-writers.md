@@ -39,10 +39,14 @@ The client no longer undoes a local merge when another client's save overtakes i
 
 - **Compaction.** Every eighth save may upload small neighbouring extents again, so a fill covers data of its base, or even looks like a
   complete overwrite. The writer now tracks those ranges, and the shard allows exactly that many covered bytes.
-- **The first chunk of a copy over a shorter file** overwrites all of a nonempty file, and would win silently. It fails if it also extends
-  the file, and the missed saves only filled ranges beyond its end. A chunk of exactly the old size cannot be told from a rewrite.
+- **The first chunk of a copy over a shorter file** overwrites all of a nonempty file, so it wins, and its mount logs that. The first version
+  refused it if the missed saves only filled ranges beyond its end. A model that tested this found that it also refused a rewriter whose
+  competitor had extended the file or begun at its end. The same test found that an overwriter stopped being a rewriter once it had saved a hole.
 - **A write of unchanged bytes.** The first version failed the close of a descriptor that had rewritten one byte with its old value while
   another mount replaced the file, which the matrix of whole versions does. After a conflict the client now compares its changes with its base.
+  At first it then moved to the newest version, so a rewriter that called `fsync` after an unchanged header mixed two versions. It also dropped a
+  write that restored the old bytes after the other save. Now it stays on its base, and its last write must precede the file's `ctime`.
+  A write between two missed saves still passes that check.
 - **An error is not always seen.** The assumption was that `EIO` from `close` makes a job fail. Open MPI drops it.
 
 ## Results
@@ -61,7 +65,7 @@ Open MPI 4.1.4 and HDF5 1.10.8 ran with 4 ranks on 2 mounts, once per cell, with
 
 mpiFileUtils itself was not run against these rules, because neither Debian nor the available conda-forge packages have it. `test/mpi`
 replays the calls of its `mfu_copy_file_normal` instead. That gives the right file for a new destination, and for one that is first
-truncated by path, as `dcp --sparse` does. Over other existing files it gives the right file or `EIO`.
+truncated by path, as `dcp --sparse` does. Over other existing files it gives the right file or `EIO`, unless one chunk covers the old file.
 
 256 writers on 4 mounts made 1,024 saves of one file while each metadata node was paused in turn, for up to 2 s. No call failed, and the file
 was right. Beside a mount of 0.5.0, a fill gave `EIO` if it was saved second. If it was saved first, the old mount discarded it and logged that.

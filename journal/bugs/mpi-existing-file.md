@@ -16,6 +16,9 @@ This holds under the rules for whole versions, and is no limit of the kernel.
    ignores that result and returns `OMPI_SUCCESS`. ROMIO's jobs exit with 0 as well (measured).
 2. **After a truncation.** With OMPIO each rank calls `ftruncate(0)` on the nonempty file, and with ROMIO rank 0 does (`strace`). Such a
    writer is a rewriter, whose save neither merges nor fails. A rank that has closed earlier makes no further call that could fail.
+3. **Over a short file.** A rank whose first chunk covers the old file makes the calls of a rewriter, and may save last.
 
 Merging disjoint overwrites would cure the first case, and merging disjoint rewriters the second under OMPIO. Either would mix the versions of
 competing writers that call `fsync` or write sparse files.
+
+Checked by a second model.

@@ -25,7 +25,9 @@ var parallelWriterCases = []func(fixture){
 	testFillsWithManyExtentsMerge,
 	testPartialUpdateNeverUndoesAnotherMachine,
 	testUpdateThatChangesNoByteUndoesNothing,
-	testFirstChunkOverAShorterFileFails,
+	testLaterWriteOfTheOldBytesFails,
+	testSyncOfAnUnchangedHeaderMixesNoVersions,
+	testOverwriterIsNeverRefused,
 	testRewriterDiscardsASave,
 	testRewritersOfAnyFileSaveWholeVersions,
 }
@@ -136,11 +138,39 @@ func testUpdateThatChangesNoByteUndoesNothing(f fixture) {
 	}
 }
 
-func testFirstChunkOverAShorterFileFails(f fixture) {
+func testLaterWriteOfTheOldBytesFails(f fixture) {
+	f.a.saveFile("job: idle")
+	stale := f.a.openFile(os.O_RDWR).writeAt(0, "job")
+	f.b.saveFile("job: busy")
+	stale.writeAt(5, "idle").requireFailedSave()
+	require.Equal(f, "job: busy", f.a.loadFile())
+}
+
+func testSyncOfAnUnchangedHeaderMixesNoVersions(f fixture) {
+	syncHeader := func() descriptor {
+		f.a.saveFile("h000")
+		writer := f.a.openFile(os.O_RDWR).writeAt(0, "h")
+		f.b.saveFile("bbbbbb")
+		writer.syncFile()
+		require.Equal(f, "bbbbbb", f.b.loadFile())
+		return writer
+	}
+	syncHeader().writeAt(1, "aaa").closeFile()
+	require.Equal(f, "haaa", f.b.loadFile())
+	syncHeader().writeAt(1, "a").requireFailedSave()
+	require.Equal(f, "bbbbbb", f.b.loadFile())
+}
+
+func testOverwriterIsNeverRefused(f fixture) {
 	f.a.saveFile("0")
-	first := f.a.openFile(os.O_WRONLY).writeAt(0, "aa")
+	overwriter := f.a.openFile(os.O_WRONLY).writeAt(0, "aa")
 	f.b.openFile(os.O_WRONLY).writeAt(2, "bb").closeFile()
-	first.requireFailedSave()
+	overwriter.syncFile()
+	require.Equal(f, "aa", f.b.loadFile())
+	overwriter.writeAt(3, "a").syncFile().writeAt(4, "a")
+	f.b.saveFile("bbbbbb")
+	overwriter.closeFile()
+	require.Equal(f, "aa\x00aa", f.b.loadFile())
 }
 
 func testRewriterDiscardsASave(f fixture) {

@@ -37,10 +37,10 @@ type handle struct {
 	isDirty     bool
 	edits       edits
 	unsaved     unsavedChanges
-	// hasEmptiedFile is set by O_TRUNC, and by the truncation of a nonempty file to 0. wasNonempty describes the
-	// first base. savedRanges are the changed ranges of earlier saves.
-	hasEmptiedFile, wasNonempty bool
-	savedRanges                 []edit
+	// isRewriter is set by O_TRUNC, by the truncation of a nonempty file to 0, and by a saved complete overwrite.
+	// wasNonempty describes the first base. savedRanges are the changed ranges of earlier saves.
+	isRewriter, wasNonempty bool
+	savedRanges             []edit
 }
 
 func (h *handle) isAppending() bool { return h.flags&os.O_APPEND != 0 }
@@ -63,22 +63,26 @@ func (r *modelRun) saveContents(h *handle) errnos {
 	case h.isDirty:
 		saved := save{edits: h.edits, owner: h.owner, isFill: h.isFill(), isOnlyExtension: h.isOnlyExtension()}
 		changed, missedCount := h.listChangedRanges(), len(file.saves)-h.unsaved.saveCount
+		hasOverwrittenFile := h.hasOverwrittenFile()
 		switch {
 		case missedCount == 0:
 		case h.mergeMissedSaves():
+			hasOverwrittenFile = hasOverwrittenFile && h.getWrittenPrefixSize() >= len(file.contents)
 			r.mergeCount++
 		case h.mergeFill():
 			r.fillMergeCount++
 		case h.mayReplaceNewest():
 			saved.undoneCount, saved.isFill, saved.isOnlyExtension = missedCount, false, false
-		case h.unsaved.keptSize == h.unsaved.baseSize && slices.Equal(h.contents, h.unsaved.base):
-			h.contents, saved.isFill = file.contents, true
+		case h.isRedundant():
+			h.savedRanges, h.unsaved.writes, h.isDirty = append(h.savedRanges, changed...), nil, false
+			h.unsaved.hasTruncation, h.unsaved.truncatedSize = false, 0
+			return nil
 		default:
 			r.conflictCount++
 			return errnos{syscall.EIO}
 		}
 		saved.isFill = saved.isFill || len(file.contents) == 0 && h.unsaved.keptSize == 0 && len(changed) == 0
-		if h.wasNonempty {
+		if h.isRewriter = h.isRewriter || hasOverwrittenFile; h.wasNonempty {
 			h.savedRanges = append(h.savedRanges, changed...)
 		}
 		file.contents, file.saves = h.contents, append(file.saves, saved)
@@ -118,7 +122,7 @@ func (r *modelRun) openPath(path string, flags int, permissions os.FileMode) {
 	case h.flags == os.O_RDONLY:
 		h.contents = h.node.contents
 	case h.flags&os.O_TRUNC != 0:
-		h.hasEmptiedFile = true
+		h.isRewriter = true
 		if h.moveToNewestVersion(); !isCreated {
 			h.truncateContents(0, len(r.steps))
 		}

@@ -39,7 +39,8 @@ type unsavedChanges struct {
 	base                          []byte
 	hasTruncation                 bool
 	// truncatedSize is the size of the last truncation that did not extend the file.
-	truncatedSize int
+	truncatedSize       int
+	saveCountAtLastEdit int
 }
 
 func (e edits) undoesWritesOf(other edits) bool {
@@ -63,19 +64,21 @@ func (h *handle) moveToNewestVersion() {
 func (h *handle) writeContents(data []byte, offset, sequence int) {
 	if len(data) > 0 {
 		written := edit{offset, offset + len(data), sequence}
+		h.unsaved.saveCountAtLastEdit = len(h.node.saves)
 		h.edits.writes, h.unsaved.writes = append(h.edits.writes, written), append(h.unsaved.writes, written)
 		h.contents, h.isDirty = overwriteBytes(h.contents, data, offset), true
 	}
 }
 
 func (h *handle) truncateContents(size, sequence int) {
+	h.unsaved.saveCountAtLastEdit = len(h.node.saves)
 	if size < len(h.contents) || size == 0 || size == len(h.contents) && size < len(h.node.contents) {
 		h.edits.truncations = append(h.edits.truncations, edit{start: size, sequence: sequence})
 		h.unsaved.hasTruncation = true
 	}
 	if size <= len(h.contents) {
 		h.unsaved.truncatedSize = size
-		h.hasEmptiedFile = h.hasEmptiedFile || size == 0 && len(h.contents) > 0
+		h.isRewriter = h.isRewriter || size == 0 && len(h.contents) > 0
 	}
 	for index, saved := range h.savedRanges {
 		h.savedRanges[index].end = min(saved.end, size)

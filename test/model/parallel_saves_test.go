@@ -53,13 +53,19 @@ func (h *handle) isFill() bool {
 		return hasData(sliceBytes(h.node.contents, changed.start, changed.end-changed.start))
 	}
 	keepsBytes := h.unsaved.keptSize >= min(h.unsaved.baseSize, len(h.node.contents))
-	return !h.hasEmptiedFile && !h.hasOverwrittenFile() && keepsBytes &&
+	return !h.isRewriter && !h.hasOverwrittenFile() && keepsBytes &&
 		!slices.ContainsFunc(h.listChangedRanges(), coversData)
 }
 
 // isOnlyExtension reports whether the unsaved changes at most add a hole to the end.
 func (h *handle) isOnlyExtension() bool {
 	return !h.unsaved.hasTruncation && len(h.listChangedRanges()) == 0
+}
+
+// isRedundant reports whether the unsaved changes only repeat the base, and precede the newest version.
+func (h *handle) isRedundant() bool {
+	return h.unsaved.keptSize == h.unsaved.baseSize && slices.Equal(h.contents, h.unsaved.base) &&
+		h.unsaved.saveCountAtLastEdit < len(h.node.saves)
 }
 
 func (h *handle) hasMissedOnly(isAccepted func(save) bool) bool {
@@ -95,14 +101,10 @@ func (h *handle) mergeFill() bool {
 // mayReplaceNewest reports whether a save that does not merge succeeds.
 func (h *handle) mayReplaceNewest() bool {
 	newest, baseSize, prefixSize := h.node.contents, h.unsaved.baseSize, h.getWrittenPrefixSize()
-	if !h.hasMissedOtherClient() || h.hasEmptiedFile || prefixSize >= max(len(newest), 1) {
+	if !h.hasMissedOtherClient() || h.isRewriter || prefixSize >= max(len(newest), 1) {
 		return true
 	}
-	if prefixSize > 0 && baseSize > 0 && !h.hasMissedOnlyFills() {
-		return true
-	}
-	isFirstChunk := prefixSize > baseSize && h.hasMissedOnlyFills() && !hasData(newest[baseSize:prefixSize])
-	return h.hasOverwrittenFile() && !isFirstChunk
+	return h.hasOverwrittenFile() || prefixSize > 0 && baseSize > 0 && !h.hasMissedOnlyFills()
 }
 
 // Small writes at scattered offsets of a file that is often replaced make merges between clients common.

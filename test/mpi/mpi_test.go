@@ -106,7 +106,8 @@ func TestRanksWriteAnExistingFile(t *testing.T) {
 			}
 		}
 	}
-	for _, oldSize := range []int{1000, outputBytes / 2, outputBytes, 2 * outputBytes} {
+	// A rank whose chunk covered all of the old file would be a rewriter.
+	for _, oldSize := range []int{outputBytes / 3, outputBytes / 2, outputBytes, 2 * outputBytes} {
 		runJobTest(t, cluster, components[0], "copy", requireRightFileOrError(oldSize))
 	}
 	for _, component := range components {

@@ -47,6 +47,8 @@ type SaveOptions struct {
 	KnownID *uint64
 	// IsPresizing states that the writer has only set the size of a new file, which conflicts with no other save.
 	IsPresizing bool
+	// PrecedesNewest, if not nil, reports whether all changes were made before the newest version was saved.
+	PrecedesNewest func(context.Context) bool
 	// UnsavedTailBytes is the number of final bytes of an append that stay unsaved.
 	UnsavedTailBytes int64
 	// Deadline may be nil.
@@ -65,8 +67,8 @@ type SaveResult struct {
 }
 
 // Save uploads the remaining bytes and commits a version. It returns nil, nil
-// if the working copy is clean. The writer remains usable, as a clean copy of
-// the saved version.
+// if the working copy is clean, or dropRedundantChanges makes it so. The writer remains usable, as a clean
+// copy of the saved version.
 func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, error) {
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
@@ -101,7 +103,11 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 		// An abandoned commit has an unknown outcome, which would fail the writer.
 		ctx = context.WithoutCancel(ctx)
 	}
-	state, err := w.runCommitPlan(ctx, plan)
+	state, err := plan.run(ctx)
+	if errors.Is(err, ErrUndoesSave) && w.dropRedundantChanges(ctx, plan) {
+		pin.Release()
+		return nil, nil
+	}
 	if errors.Is(err, ErrConflict) {
 		pin.Release()
 		return nil, err
@@ -134,7 +140,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	if plan.parentID != w.version.ID {
 		w.keepReplacedContentLocked()
 	}
-	w.recordSavedRangesLocked()
+	w.recordSavedRangesLocked(plan.save)
 	defer plan.base.retain().release()
 	tail := w.resetWithTailLocked(successor, keepsBytes, plan.size)
 	w.mu.Unlock()

@@ -19,7 +19,7 @@ const maxSavedRanges = 1024
 
 // writeHistory describes the changes of a writer since its open, or since it moved to another writer's version.
 type writeHistory struct {
-	// isRewriter is set by O_TRUNC, and by the truncation of a nonempty file to 0.
+	// isRewriter is set by O_TRUNC, by the truncation of a nonempty file to 0, and by the save of a complete overwrite.
 	isRewriter bool
 	// wasNonempty is set if the file had bytes at first. Only then savedRanges has the lowest ranges that were saved.
 	wasNonempty bool
@@ -42,8 +42,9 @@ func (w *Writer) listWrittenRangesLocked() RangeSet {
 	return UniteRanges(written, w.history.savedRanges)
 }
 
-// recordSavedRangesLocked follows a commit, and precedes the reset of the overlay.
-func (w *Writer) recordSavedRangesLocked() {
+// recordSavedRangesLocked follows save, and precedes the reset of the overlay.
+func (w *Writer) recordSavedRangesLocked(save *namespacepb.Save) {
+	w.history.isRewriter = w.history.isRewriter || save.Kind == namespacepb.SaveKind_SAVE_KIND_OVERWRITE
 	if w.history.wasNonempty && !w.history.isRewriter && w.changes.hasPositionalChange {
 		written := w.listWrittenRangesLocked().Clip(0, w.content.size)
 		w.history.savedRanges = append(RangeSet(nil), written[:min(len(written), maxSavedRanges)]...)

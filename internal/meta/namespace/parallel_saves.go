@@ -89,11 +89,8 @@ func (e *execution) checkMissedSaves(inode *shardpb.InodeRecord, commit *namespa
 	// The commit that publishes a draft may still merge with the versions that it has missed.
 	continuesDraft := commit.Draft && edit.base.GetDraftEdits() != nil
 	replacesSave := !edit.appliesTo(newest) && !continuesDraft && save.BaseVersion < e.getLastForeignVersion(newest)
-	if !replacesSave && !hasOverlappingMerge(summary, save) {
+	if !replacesSave && !hasOverlappingMerge(summary, save) || mayReplaceNewest(newest, save) {
 		return nil
-	}
-	if mayReplace, err := mayReplaceNewest(pages, newest, save); err != nil || mayReplace {
-		return err
 	}
 	return fserr.FromErrno(syscall.EBUSY)
 }
@@ -104,21 +101,17 @@ func hasOverlappingMerge(summary *shardpb.EditSummary, save *namespacepb.Save) b
 }
 
 // mayReplaceNewest reports whether save has overwritten all of the file, rather than a part.
-func mayReplaceNewest(pages blocklist.PageReader, newest *shardpb.VersionRecord, save *namespacepb.Save) (bool, error) {
-	end := save.WrittenPrefixSize
+func mayReplaceNewest(newest *shardpb.VersionRecord, save *namespacepb.Save) bool {
 	switch {
-	case end > 0 && end >= newest.GetSize():
-		return true, nil
-	case save.Kind != namespacepb.SaveKind_SAVE_KIND_OVERWRITE:
+	case save.Kind == namespacepb.SaveKind_SAVE_KIND_OVERWRITE:
+		return true
+	case save.WrittenPrefixSize == 0:
+		return false
+	default:
 		// The file was empty at the open. Beside fills, the overwritten base may be only the header of a parallel job.
-		return end > 0 && save.BaseSize > 0 && getFillOrigin(newest) > save.BaseVersion, nil
-	case end <= save.BaseSize || getFillOrigin(newest) > save.BaseVersion:
-		return true, nil
+		return save.WrittenPrefixSize >= newest.GetSize() ||
+			save.BaseSize > 0 && getFillOrigin(newest) > save.BaseVersion
 	}
-	// The first chunk of a parallel copy can cover all of a shorter file. The other writers then leave it a hole.
-	extension := []*namespacepb.Extent{{Offset: save.BaseSize, Length: end - save.BaseSize}}
-	coveredBytes, err := blocklist.CountCoveredBytes(pages, newest.GetRoot(), extension, 0)
-	return coveredBytes > 0, err
 }
 
 // checkLaterFills fails with EAGAIN if draft has filled a hole of parent that laterEdits fill too.

@@ -86,7 +86,7 @@ func TestSaveAfterAMissedVersion(t *testing.T) {
 		{"truncation", "fill", "", false},
 		{"rewriter's fill", "fill", "", false},
 		{"fill of 0.5.0", "fill", "", false},
-		{"distant fill", "longer overwrite", "", false},
+		{"distant fill", "longer overwrite", "ooooooo", true},
 		{"distant fill", "complete update", "", false},
 		{"longer rewrite", "complete update", "uuuuuu", true},
 		{"fill", "rewriter's fill", "00..ww", true},

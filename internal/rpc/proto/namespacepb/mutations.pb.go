@@ -92,8 +92,7 @@ const (
 	SaveKind_SAVE_KIND_UPDATE SaveKind = 0
 	// The writer used O_TRUNC, or truncated a nonempty file to 0. The save replaces those versions.
 	SaveKind_SAVE_KIND_REWRITE SaveKind = 1
-	// The writer overwrote all of a nonempty file. The save replaces those versions, unless they only filled ranges
-	// beyond its own extension of the file. Then it gives EBUSY.
+	// The writer overwrote all of a nonempty file. The save replaces those versions.
 	SaveKind_SAVE_KIND_OVERWRITE SaveKind = 2
 	// The writer only set the size of a new file. The save merges with any version.
 	SaveKind_SAVE_KIND_PRESIZE SaveKind = 3
