@@ -19,10 +19,24 @@ func TestEveryReaderOfThePreviousVersionAdvancesTheMtime(t *testing.T) {
 }
 
 func TestReaderWithoutALeaseAdvancesTheMtime(t *testing.T) {
-	requireReadsAdvanceMtime(t, newFixture(t, testcluster.Start(t, testcluster.Options{
+	requireReadsAdvanceMtime(t, newFixtureWithoutLeases(t))
+}
+
+func TestIndexIsNewerThanItsDataFileWithoutLeases(t *testing.T) {
+	f := newFixtureWithoutLeases(t)
+	data := openFile(t, f.a+"/data", os.O_WRONLY|os.O_CREATE)
+	writeString(t, data, "records")
+	saveFile(t, f.a+"/index", "offsets")
+	require.NoError(t, data.Close())
+	dataTime, indexTime := statPath(t, f.b+"/data").Mtim, statPath(t, f.b+"/index").Mtim
+	require.Less(t, dataTime.Nano(), indexTime.Nano())
+}
+
+func newFixtureWithoutLeases(t *testing.T) fixture {
+	return newFixture(t, testcluster.Start(t, testcluster.Options{
 		MountCount: 2,
 		Configure:  func(_ localcluster.Node, file *config.File) { file.Meta.LeaseDuration = new(config.Duration) },
-	})))
+	}))
 }
 
 func requireReadsAdvanceMtime(t *testing.T, f fixture) {

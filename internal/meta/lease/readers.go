@@ -65,16 +65,22 @@ func (l *Leader) RecordBusyHint() {
 	l.unreportedReadsEnd.Store(int64(l.runtime.ReadMonotonicClock() + leasepb.BusyHintDuration + reportDelay))
 }
 
-// mayHaveUnreportedReads reports whether a client may have read any file since writeTime without a report.
-func (t *table) mayHaveUnreportedReads(writeTime time.Duration) bool {
-	end := time.Duration(t.unreportedReadsEnd.Load())
-	return t.duration == 0 || end != 0 && writeTime < end
+// mayHaveUnreportedReads reports whether a client may have read bytes of inode since writeTimeNs without a report.
+// An empty file has none, so new files keep the order of their writes, which an index and its data file need.
+func (l *Leader) mayHaveUnreportedReads(inode ids.Inode, writeTimeNs int64) bool {
+	end := time.Duration(l.unreportedReadsEnd.Load())
+	if l.duration != 0 && (end == 0 || l.toMonotonicTime(writeTimeNs) >= end) {
+		return false
+	}
+	stored, err := l.newReader().ReadInode(inode)
+	return err != nil || stored.GetAttributes().GetSize() > 0
 }
 
 // recordUnleasedRead counts a client that gets attributes without any lease as a reader, because no query reaches it.
-// attributes may be nil.
+// If leases are off, only its reports count. attributes may be nil.
 func (t *table) recordUnleasedRead(request *namespacepb.LeaseRequest, attributes *namespacepb.Attributes) {
-	if t.duration == 0 || attributes == nil || attributes.GetType() != syscall.S_IFREG {
+	isReportedSeparately := t.duration == 0 && request.GetReadTimeNs() == 0
+	if isReportedSeparately || attributes == nil || attributes.GetType() != syscall.S_IFREG {
 		return
 	}
 	t.mu.Lock()
@@ -136,9 +142,6 @@ func (r *revocation) queryReaders(commit *namespacepb.Commit) {
 	defer t.mu.Unlock()
 	now, writeTime := t.runtime.ReadMonotonicClock(), t.toMonotonicTime(commit.Changes.GetMtimeNs())
 	r.readerRecord = r.blockKeyLocked(key)
-	if r.hasUnknownReader = t.mayHaveUnreportedReads(writeTime); r.hasUnknownReader {
-		return
-	}
 	isQueried := map[HolderID]bool{r.requester: true}
 	holders, lastUseTime := t.listPossibleReadersLocked(key.Inode)
 	for _, h := range holders {
@@ -175,7 +178,7 @@ func (l *Leader) settleModifyTime(r *revocation, command *shardpb.Command) *shar
 		len(r.queries) > 0 && time.Duration(l.runtime.Now()-mtimeNs) > leasepb.ReadRetention ||
 		l.toMonotonicTime(mtimeNs) < max(l.predecessorExpiry, l.inherited.expiry)
 	l.mu.Unlock()
-	if mayBeRead {
+	if mayBeRead || l.mayHaveUnreportedReads(ids.Inode(getCommit(command).Inode), mtimeNs) {
 		command = command.CloneVT()
 		commit := getCommit(command)
 		commit.Changes.MtimeNs, commit.Changes.MtimeNow, commit.CtimeNs = nil, true, 0

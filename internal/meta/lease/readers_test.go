@@ -66,13 +66,19 @@ func TestRemovedHolderCountsAsReaderUntilItsRemoval(t *testing.T) {
 	}
 }
 
-func TestTentativeMtimeIsDroppedWithoutLeases(t *testing.T) {
+func TestReportedReadDropsTentativeMtimeWithoutLeases(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
 	f.cluster.Shards[0].LeaseDuration = 0
 	f.startTerm()
 	file := f.client.CreateFile(root, "file")
 	f.cluster.AdvanceClock(2 * lease.DefaultDuration)
-	require.False(t, f.commitTentatively(file, f.cluster.Now()))
+	readTimeNs := f.cluster.Now()
+	f.readAttributes(file, &namespacepb.LeaseRequest{Holder: 1, ReadTimeNs: readTimeNs})
+	require.False(t, f.commitTentatively(file, readTimeNs-1))
+	f.cluster.AdvanceClock(time.Millisecond)
+	require.True(t, f.commitTentatively(file, f.cluster.Now()))
+	f.measureMutation(&namespacepb.Commit{Inode: file, Size: 1})
+	require.False(t, f.commitTentatively(file, f.cluster.Now()), "a nonempty file")
 	f.cluster.AdvanceClock(time.Minute)
 	require.NoError(t, f.RunMaintenance(t.Context()))
 	require.Zero(t, f.CountRecords())
@@ -97,7 +103,10 @@ func TestTentativeMtimeIsDroppedAfterABusyHint(t *testing.T) {
 	f.cluster.AdvanceClock(2 * lease.DefaultDuration)
 	f.RecordBusyHint()
 	f.cluster.AdvanceClock(leasepb.BusyHintDuration)
+	require.True(t, f.commitTentatively(file, f.cluster.Now()), "an empty file")
+	f.measureMutation(&namespacepb.Commit{Inode: file, Size: 1})
 	require.False(t, f.commitTentatively(file, f.cluster.Now()))
+	f.measureMutation(&namespacepb.Commit{Inode: file, Size: 1})
 	f.cluster.AdvanceClock(leasepb.BusyHintDuration)
 	require.True(t, f.commitTentatively(file, f.cluster.Now()))
 }
