@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
@@ -27,5 +28,13 @@ func TestStatusNamesShardWithReclaimBacklog(t *testing.T) {
 		l.checkReclaimBacklog(&problems)
 		require.Len(t, problems, 1)
 		require.Equal(t, "garbage collection has a backlog on shards: 3 (for 15s)", problems[0].Description)
+
+		collect := func(samples chan<- prometheus.Metric) { samples <- l.measureReclaimBacklog() }
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(prometheus.CollectorFunc(collect))
+		families, err := registry.Gather()
+		require.NoError(t, err)
+		require.Equal(t, "vulcan_control_gc_backlog_seconds", families[0].GetName())
+		require.EqualValues(t, 15, families[0].Metric[0].GetGauge().GetValue())
 	})
 }

@@ -184,7 +184,11 @@ func TestRenameOfDirectoryRecallsLeaseOnSourceShard(t *testing.T) {
 	})
 	polled, err := callShard(c, root, leasepb.PollRecalls, &leasepb.PollRecallsRequest{Holder: lookup.Lease.Holder})
 	require.NoError(t, err)
-	require.NotEmpty(t, polled.Updates[uint32(getGroup(root))].GetRecalls())
+	var recalledNames []string
+	for _, recall := range polled.Updates[uint32(getGroup(root))].GetRecalls() {
+		recalledNames = append(recalledNames, string(recall.GetName()))
+	}
+	require.Contains(t, recalledNames, "leased")
 	found, err = callShard(c, root, namespacepb.Lookup, lookup)
 	require.False(t, grantsName(found, "leased"), "lookup error: %v", err)
 	require.NoError(t, rename.Wait())
