@@ -13,7 +13,8 @@ FUSE inodes have `S_NOATIME` (`fuse_iget`), so `touch_atime` does nothing, and a
 | Count READ requests | Not built: the most used files are cached, and would look the oldest |
 | Drop the cached pages when the atime is due | Not built: 2,500 machines would fetch a 30 GB reference daily |
 | Count every open for reading | The first design. An open without a read changed the atime of a new file, which go-fuse's `FstatDeleted` detects |
-| Count READ requests, opens of cached or day-old files, and open files every hour | Chosen. An open that counts without a read only keeps a file longer |
+| Also count each open of a day-old file | The second design. `tar --atime-preserve` and `gzip` call `fstat` after their open, so they preserved the present time, and a nightly backup kept every file from a purge |
+| Count READ and copy requests, opens of files that may be cached or are empty, and open files every hour | Chosen. An open that counts without a read only keeps a file longer |
 
 The flags of the mount are not in a request either. A background report reads the mount table instead, so it follows a remount.
 

@@ -21,6 +21,7 @@ func TestAccessTimes(t *testing.T) {
 		testEveryKindOfReadAdvancesAtimeOnAllMounts,
 		testFstatShowsAtimeOfCachedRead,
 		testAtimeAdvancesOncePerChange,
+		testProgramsPreserveAtimeOfUncachedFile,
 		testAtimeThatProgramSetsAfterReadStays,
 		testUnmountReportsOnlyReadsThatCount,
 	)
@@ -40,8 +41,11 @@ func hasOldAccessTime(t *testing.T, path string) bool {
 func testEveryKindOfReadAdvancesAtimeOnAllMounts(t *testing.T, f fixture) {
 	runShell(t, f.a, "echo data > read; echo data > mapping; cp /bin/true program; mkdir directory; ln -s read link")
 	for name, read := range map[string]func(path string) error{
-		"read":      func(path string) error { _, err := os.ReadFile(path); return err },
-		"mapping":   func(path string) error { mapFile(t, openFile(t, path, os.O_RDONLY), 4, unix.PROT_READ); return nil },
+		"read": func(path string) error { _, err := os.ReadFile(path); return err },
+		"mapping": func(path string) error {
+			require.Equal(t, "data", string(mapFile(t, openFile(t, path, os.O_RDONLY), 4, unix.PROT_READ)))
+			return nil
+		},
 		"program":   func(path string) error { return exec.Command(path).Run() },
 		"directory": func(path string) error { _, err := os.ReadDir(path); return err },
 		"link":      func(path string) error { _, err := os.Readlink(path); return err },
@@ -64,14 +68,35 @@ func testEveryKindOfReadAdvancesAtimeOnAllMounts(t *testing.T, f fixture) {
 }
 
 func testFstatShowsAtimeOfCachedRead(t *testing.T, f fixture) {
-	a, _ := f.getPaths("file")
-	saveFile(t, a, "data")
-	loadFile(t, a)
-	setOldTimes(t, a)
-	reader := openFile(t, a, os.O_RDONLY)
-	_, err := reader.Read(make([]byte, 1))
-	require.NoError(t, err)
-	require.Greater(t, statFile(t, reader).Atim.Sec, oldAccessTime.Unix())
+	for name, fillCache := range map[string]func(path string){
+		"uncached": func(string) {},
+		"read":     func(path string) { loadFile(t, path) },
+		"updater":  func(string) { runShell(t, f.a, "cat <> updater") },
+		"write":    func(string) { runShell(t, f.a, "head -c 8192 /dev/urandom 1<> write") },
+	} {
+		a, _ := f.getPaths(name)
+		saveFile(t, a, "data")
+		fillCache(a)
+		setOldTimes(t, a)
+		reader := openFile(t, a, os.O_RDONLY)
+		_, err := reader.Read(make([]byte, 1))
+		require.NoError(t, err)
+		require.Greater(t, statFile(t, reader).Atim.Sec, oldAccessTime.Unix(), name)
+	}
+}
+
+// These programs call fstat between their open and their first read, or open a file without reading it.
+func testProgramsPreserveAtimeOfUncachedFile(t *testing.T, f fixture) {
+	for _, name := range []string{"archived", "compressed", "copied"} {
+		a, _ := f.getPaths(name)
+		saveFile(t, a, "data")
+		setOldTimes(t, a)
+	}
+	runShell(t, f.b, "tar --atime-preserve -cf archive archived; gzip compressed; : < compressed.gz; cp copied copy")
+	for name, expected := range map[string]bool{"archived": true, "compressed.gz": true, "copied": false} {
+		_, b := f.getPaths(name)
+		require.Equal(t, expected, hasOldAccessTime(t, b), name)
+	}
 }
 
 func testAtimeAdvancesOncePerChange(t *testing.T, f fixture) {

@@ -62,19 +62,27 @@ func (fs *fileSystem) checkAccessTimesEnabled(cache *mountFlagsCache) bool {
 	return cache.isEnabled
 }
 
-// recordRead counts a listing, a READLINK or an open. If no READ has filled a file's cache, it leaves that to the
-// first one, so that an open alone changes nothing. Writes fill the cache too, so it never leaves a day-old atime.
+// recordRead counts a listing, a READLINK or an open. It leaves a file that is certain to need a READ to that
+// request, because programs that preserve an atime call fstat between their open and their first read.
 func (fs *fileSystem) recordRead(n *kernelNode, flags int) {
-	age := time.Duration(fs.client.Clock.Now() - max(n.loadAttributes().AtimeNs, 0))
-	if n.inode.fileType != syscall.S_IFREG || n.pages.readBytes.Load() > 0 || age >= namespacepb.MaxAccessTimeAge {
-		fs.advanceAccessTime(n, flags)
+	attributes := n.loadAttributes()
+	if n.inode.fileType == syscall.S_IFREG && !n.mayHavePages.Load() {
+		isOld := attributes.AtimeNs <= fs.client.Clock.Now()-int64(namespacepb.MaxAccessTimeAge)
+		if attributes.Size > 0 || !isOld { // An empty file gets no READ, so its opens count once a day.
+			return
+		}
+	}
+	if openfile.AdvancesAccessTime(flags) && fs.client.AccessTimes.RecordRead(attributes) {
+		fs.kernel.InodeNotify(uint64(n.id), -1, 0) // An fstat would use the attributes of the preceding LOOKUP.
 	}
 }
 
-// advanceAccessTime counts a read of n, unless the open flags exclude that.
-func (fs *fileSystem) advanceAccessTime(n *kernelNode, flags int) {
-	if openfile.AdvancesAccessTime(flags) && fs.client.AccessTimes.RecordRead(n.loadAttributes()) {
-		fs.kernel.InodeNotify(uint64(n.id), -1, 0) // An fstat would use the attributes of the preceding LOOKUP.
+// recordReadRequest counts a READ. The kernel invalidates its cached atime after the reply.
+func (fs *fileSystem) recordReadRequest(input *fuse.ReadIn) {
+	n := fs.nodes.get(nodeID(input.NodeId))
+	n.mayHavePages.Store(true)
+	if openfile.AdvancesAccessTime(int(input.Flags)) && !fs.pageLoader.isCaller(&input.InHeader) {
+		fs.client.AccessTimes.RecordRead(n.loadAttributes())
 	}
 }
 

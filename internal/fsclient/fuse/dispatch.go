@@ -130,9 +130,7 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 		d.activeReads.add(header.Unique, true)
 		defer d.activeReads.remove(header.Unique)
 		input := requestloop.GetInput[fuse.ReadIn](request)
-		if !d.fs.pageLoader.isCaller(header) {
-			d.fs.advanceAccessTime(d.fs.nodes.get(nodeID(header.NodeId)), int(input.Flags))
-		}
+		d.fs.recordReadRequest(input)
 		finish := d.readAhead.admitRead(input, d.fs.requests.EnsureReader)
 		if finish == nil {
 			d.sendReply(header, encodeReplyHeader(nil, header, fuse.EAGAIN, 0))

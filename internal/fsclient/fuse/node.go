@@ -23,6 +23,8 @@ type kernelNode struct {
 	// pages and readCount, the number of READ requests in progress, need no lock.
 	pages     pageRetention
 	readCount atomic.Int64
+	// mayHavePages is set by the first READ or buffered WRITE. Until then, each read causes a request.
+	mayHavePages atomic.Bool
 
 	// lookupCount is the kernel's reference count. replyCount also counts forgotten references.
 	lookupCount, replyCount uint64
