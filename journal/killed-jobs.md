@@ -33,6 +33,15 @@ All files of a process have one deadline on a mount, or an exit with 100 files w
 - Other positional changes cannot be separated. Committing them later would break the rule, so the copy fails. That also deleted the search
   of `/proc` for living mappings.
 
+## Databases with shared memory
+
+An independent model killed SQLite writers during three outages of 21 s. In WAL mode with `synchronous` at `NORMAL` or `OFF`, 2 of 8 databases became
+malformed, and the other 6 lost between 1 and 34 confirmed transactions. The mount had abandoned frames of the log to which the index still referred.
+
+Failing all files of the database together would still lose transactions that a local disk keeps. So these working copies have no commit limit: the
+claim already excludes a successor on another mount, and one on the same mount shares them. The same run then lost nothing. PostgreSQL recovers
+from its log after any kill, and keeps the deadline. It lost none of 633 transactions.
+
 ## Mappings without a descriptor
 
 Their exit sends no FLUSH, so nothing can delay it. Lookups wait for that save instead, until the deadline if the mount has seen the kill. The exit status
@@ -44,3 +53,6 @@ the save, which costs time and gives no wrong answer.
 Eight jobs were killed and resumed on a random mount for 110 s, through five pauses of metadata or storage nodes that lasted 6 to 20 s. Of 323 exits,
 31 waited over 14 s, and the longest 17.5 s. No output had a gap or duplicate, and a living appender of their common log lost none of 10,139 lines.
 0.5.0 also passed, with a longest exit of 5.7 s, because these jobs resume after a `stat` by name. That difference is the cost of the rule.
+
+Since appenders share a working copy, a living one waits while a killed one's save waits out an outage. Through outages of 66 s in 120 s it wrote
+2,509 lines and lost none, while a writer with a private copy wrote 5,816.

@@ -85,11 +85,13 @@ type killedWriters struct {
 	deadlines map[procfs.ThreadID]time.Time
 	// onlyOpen is the open of those processes if no other one used the working copy, and otherwise nil.
 	onlyOpen *Handle
+	// isInDatabase is set if the deadlines limit only the exits, and no commit. See isInClaimedDatabase.
+	isInDatabase bool
 }
 
 // setDeadline limits the commits of the unsaved changes that the killed process has made.
 func (w *workingCopy) setDeadline(process procfs.ThreadID, deadline time.Time) {
-	f := w.file
+	f, isInDatabase := w.file, w.isInClaimedDatabase(process)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if _, hasDeadline := w.killed.deadlines[process]; hasDeadline || !w.status.Dirty {
@@ -103,17 +105,19 @@ func (w *workingCopy) setDeadline(process procfs.ThreadID, deadline time.Time) {
 		}
 	}
 	w.killed.deadlines[process] = deadline
+	w.killed.isInDatabase = w.killed.isInDatabase || isInDatabase && !w.isAbandonedLocked()
 	w.updateCommitLimitLocked()
 }
 
 // updateCommitLimitLocked must follow each change of w.killed.deadlines.
 func (w *workingCopy) updateCommitLimitLocked() {
+	var limit time.Time
 	if len(w.killed.deadlines) == 0 {
 		w.killed = killedWriters{}
-		w.commitDeadline.SetLimit(time.Time{})
-		return
+	} else if !w.killed.isInDatabase {
+		limit = slices.MinFunc(slices.Collect(maps.Values(w.killed.deadlines)), time.Time.Compare)
 	}
-	w.commitDeadline.SetLimit(slices.MinFunc(slices.Collect(maps.Values(w.killed.deadlines)), time.Time.Compare))
+	w.commitDeadline.SetLimit(limit)
 }
 
 func (w *workingCopy) clearDeadlinesLocked() {
@@ -121,12 +125,13 @@ func (w *workingCopy) clearDeadlinesLocked() {
 	w.updateCommitLimitLocked()
 }
 
-// mayCommitChangesOfLocked reports whether a shard may still accept changes of the killed process to w.
+// mayCommitChangesOfLocked reports whether a shard may still accept changes of the killed process to w. In a
+// database it reports false after the deadline, so that the process can exit.
 func (w *workingCopy) mayCommitChangesOfLocked(process procfs.ThreadID) bool {
 	deadline, hasDeadline := w.killed.deadlines[process]
 	now := time.Now() // If this is past deadline, no attempt can follow that of sentDeadline.
 	// A commit from before the kill may have a later deadline.
 	sentDeadline := w.commitDeadline.GetSentDeadline().Add(filedata.DeadlineTolerance)
 	return hasDeadline && (w.status.Dirty && w.failure == nil && now.Before(deadline) ||
-		w.isCommitting && now.Before(sentDeadline))
+		w.isCommitting && !w.killed.isInDatabase && now.Before(sentDeadline))
 }

@@ -47,7 +47,7 @@ func NewTable(client *fsclient.Client, cache PageCache, registerer prometheus.Re
 		cache:  cache,
 		discardedSaveCount: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "vulcan_client_discarded_saves_total",
-			Help: "Saves that a partial update has undone, and saves of killed processes that found a newer version.",
+			Help: "Saves that a partial update has undone, and saves of killed processes that came too late.",
 		}),
 	}
 	client.Meta.SetSessionCheck(t.lockHolders.CheckSession)
