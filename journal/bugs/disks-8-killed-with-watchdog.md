@@ -6,7 +6,7 @@
 - **Fix:** a starting mount finds its user's killed mounts in /proc, and aborts each through the abort file that it has open.
 - **Still open:** until that start, the killed mount and its callers remain. No process is left to act, and the kernel aborts only at the last close of the device. Separate devices for requests and notifications were rejected without a trial: threads share their descriptors, and a request that is still queued can hold the page.
 - **Cost:** a start reads the status of every process once.
-- **Test:** `TestSuccessorEndsAMountThatWasKilledWithItsWatchdog`, which marks the open part as expected to fail.
+- **Test:** `TestSuccessorEndsAMountThatWasKilledWithItsWatchdog`. The open part has no test.
 
 ## Proof of impossibility
 
@@ -20,3 +20,5 @@ can abort the connection otherwise, and by assumption none is left. The request 
 lock wait or outage.
 
 `ExecStopPost` was rejected by reasoning: systemd cannot reap a process that still has a thread, so it does not notice the kill.
+
+Checked against Linux's source by a second model.

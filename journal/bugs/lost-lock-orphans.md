@@ -23,3 +23,5 @@ recorded ancestry reaches one that is older than the holder. Without a record it
 
 The two runs in the proof of [realuse-5](realuse-5-background-descendant.md) apply with a lock holder in place of the writer: the orphan must be refused in
 one and admitted in the other. They also apply to a fork while no process of the mount is running, because neither source reports past forks.
+
+Checked against Linux's source by a second model.

@@ -36,3 +36,5 @@ Another model confirmed the order of steps in `fuse_file_llseek` and `fuse_notif
 `fuse_file_llseek` returns `i_size`, and holds the inode lock from before its GETATTR until then. The table above lists the ways to raise
 `i_size`. A mapped page cannot leave the cache, so its padding must get the new bytes first, and only `fuse_cache_write_iter` copies
 before it raises the size. It needs that lock. The call therefore returns the size of the version that its descriptor can read.
+
+Checked against Linux's source by a second model.

@@ -41,3 +41,5 @@ padding. Nobody observed that, but the kernel does not report when the reference
 to that page remains or the page has the new bytes. A pipe keeps its reference for as long as its reader likes. `fuse_notify_store` raises
 the size before it copies, and a read-only superblock refuses the open for a `write`. So the size must stay. `read` and `fstat` send a
 GETATTR, which gives `EIO`. `filemap_splice_read` returns 0 at `i_size` without a request, so `sendfile` cannot be given an error.
+
+Checked against Linux's source by a second model.

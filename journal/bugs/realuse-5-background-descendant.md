@@ -12,9 +12,9 @@
 - **Gaps of that fix,** found by an independent model that tested it, and fixed: the records were not consulted if the shell exited during the
   tool's open (forks-1); the bound of 256 generations dropped the nearest ancestors too (forks-2); and a later process with the id of an
   exited opener counted as the writer (forks-4). Without fork events, the last remains for its living descendants.
-- **Rejected:** the netlink process connector works only in the initial PID, user and network namespaces.
+- **Fallback:** the netlink process connector, which works only in the initial PID, user and network namespaces.
 - **Cost:** one thread, and a descriptor and 68 KiB per CPU. The kernel writes 32 bytes for each start and exit of a thread.
-- **Remains:** mounts without `CAP_PERFMON` or `CAP_SYS_ADMIN` or with a boottime offset, forks on a CPU that came online later, and forks
+- **Remains:** mounts with neither source of fork events or with a boottime offset, forks on a CPU that came online later, and forks
   after a ring has filled, which takes 1,024 threads on one CPU while the mount does not run.
 - **Tests:** `TestHandOffToOrphans`. `TestOrphansWithoutForkEvents` is an expected failure.
 
@@ -29,3 +29,5 @@ When the process in between exits, `forget_original_parent` (kernel/exit.c) over
 Take two runs. In one, a child of the writer starts the tool and exits. In the other, a sibling of the writer, in the same session, process group and
 cgroup, does. The mount gets the same requests and reads the same `/proc`. The first run needs the unsaved bytes, and the second must get the saved
 version without an error, so no answer is right for both.
+
+Checked against Linux's source by a second model.

@@ -11,3 +11,5 @@
 One case remains: the limit cuts the call exactly at the end of a full request, and another thread raises it before the mount reads it.
 `generic_write_check_limits` reads the limit once and leaves no record. The request and /proc are then those of a call that continues,
 and a save would let another mount's append split that call.
+
+Checked against Linux's source by a second model.

@@ -16,3 +16,5 @@ Two cases remain, for calls that /proc does not show.
 - `fuse_direct_io` sends one WRITE for a call of one full request, and the same WRITE first for a longer call. `fuse_direct_write_iter`
   sends no FSYNC. With `O_DSYNC` the mount must therefore save before it replies, and another mount can append before the next request.
   No byte is lost. Excluding that append would need a cluster-wide lock around every such call.
+
+Checked against Linux's source by a second model.
