@@ -64,10 +64,16 @@ func TestProcessLockEndsAfterEveryCloseOfAnExitOrExecve(t *testing.T) {
 	cluster := startCluster(t)
 	// The kernel closes the descriptors in ascending or descending order.
 	for _, names := range []string{"lock ledger", "ledger lock"} {
-		for call, ending := range map[string]string{"exit": "os._exit(0)", "execve": `os.execlp("cat", "cat")`} {
+		for call, ending := range map[string]string{
+			"exit": "os._exit(0)", "execve": `os.execlp("cat", "cat")`,
+			"execve on one mount": `os.execlp("cat", "cat")`,
+		} {
 			t.Run(names+" "+call, func(t *testing.T) {
 				f := newFixture(t, cluster)
 				ledgerMount, readerMount := f.b, f.a
+				if call == "execve on one mount" {
+					ledgerMount, readerMount = f.a, f.b
+				}
 				holder := startSteppedProgram(t, f.a, `
 paths = {"lock": "lock", "ledger": sys.argv[2]}
 files = {name: os.open(paths[name], os.O_RDWR | os.O_CREAT) for name in sys.argv[1].split()}

@@ -37,6 +37,7 @@ func TestJobThatSpansARestartGetsNoStaleVersion(t *testing.T) {
 		{`open(root + "/input", O_RDONLY)`, stale},
 		{`open(root + "/input", O_WRONLY | O_APPEND)`, stale},
 		{`stat(root + "/input")`, stale},
+		{`truncate(root + "/input", 1)`, stale},
 		{`subprocess.run(["cat", root + "/input"]).returncode`, "1"},
 		{`write(open(root + "/log", O_WRONLY | O_APPEND), b"line")`, "4"},
 		{`close(open(root + "/lock", O_RDWR))`, "None"},

@@ -64,12 +64,17 @@ wait_for_resume()
 	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
 	require.NoError(t, killed.command.Process.Kill())
 	require.NoError(t, mapper.command.Process.Kill())
-	time.Sleep(time.Second)
-	require.ErrorIs(t, setRangeLock(lock, unix.F_SETLK, unix.F_WRLCK, 1, 1), unix.EAGAIN)
+	// An F_SETLK would wait 10 s for the exiting holder, which leaves little time before the deadline.
+	const readUnderLock = `
+fcntl.lockf(os.open("lock", os.O_RDWR), fcntl.LOCK_EX, 1, int(sys.argv[1]))
+content = open(sys.argv[2], "rb").read()
+send_line((len(content), any(content)))`
+	nextWriter := startSteppedProgram(t, f.b, readUnderLock, "1", "lock.killed")
+	nextMapper := startSteppedProgram(t, f.b, readUnderLock, "2", "lock.mapped")
+	time.Sleep(longOutageDuration)
 	f.StartStoppedNodes()
-	waitUntil(t, "the file is saved", func() bool { return statPath(t, f.b+"/lock.killed").Size == 100000 })
-	require.NoError(t, setRangeLock(lock, unix.F_SETLKW, unix.F_WRLCK, 1, 2))
-	require.NotEqual(t, string(make([]byte, 16)), loadFile(t, f.b+"/lock.mapped"))
+	nextWriter.requireLine("(100000, True)")
+	nextMapper.requireLine("(16, True)")
 }
 
 func TestUnlockWaitsForSavesOfKilledDescendants(t *testing.T) {

@@ -64,8 +64,13 @@ func (fs *fileSystem) truncate(
 			return err
 		}
 	}
-	if _, hasHandle := input.GetFh(); !hasHandle && n.view.IsCoherent() {
-		return n.view.TruncateCoherently(ctx, fs.getActor(header, 0), int64(size))
+	if _, hasHandle := input.GetFh(); !hasHandle {
+		if err := n.inode.file.CheckRestart(ctx, threadID(header.Pid), syscall.O_WRONLY); err != nil {
+			return err
+		}
+		if n.view.IsCoherent() {
+			return n.view.TruncateCoherently(ctx, fs.getActor(header, 0), int64(size))
+		}
 	}
 	if h != nil && h.IsWritable() {
 		if size == 0 {
