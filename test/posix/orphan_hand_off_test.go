@@ -40,12 +40,21 @@ script = "exec 8<&0; (read -r line <&8; cat table; echo row >>table; echo append
 shell = subprocess.Popen(script, shell=True, stdin=subprocess.PIPE, pass_fds=`+inheritedDescriptors+`)
 shell.wait()
 shell.stdin.close()
-wait_for_resume()`)
+wait_for_resume()
+try:
+    os.close(table)
+    send_line("closed")
+except OSError as error:
+    send_line(error.strerror)`)
 	line := writer.readLine()
 	writer.requireLine("appended")
-	writer.resumeProgram()
+	expectedResult, expectedContent := "closed", "header\nrow\n"
+	if line == "old" { // Without a hand-off, the save of the rewrite would remove the append.
+		expectedResult, expectedContent = "Input/output error", "old\nrow\n"
+	}
+	require.Equal(t, expectedResult, runJobStep(writer))
 	writer.waitForExit()
-	require.Equal(t, "header\nrow\n", loadFile(t, f.b+"/table"))
+	require.Equal(t, expectedContent, loadFile(t, f.b+"/table"))
 	return line
 }
 
