@@ -32,7 +32,7 @@ func testLaterTruncationOfAnotherOpenStands(t *testing.T, f fixture) {
 func testReadWriteOpenReachesTheEndOfABusyLog(t *testing.T, f fixture) {
 	path := f.a + "/log"
 	saveFile(t, path, "line\n")
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	ctx, cancel := context.WithCancel(t.Context())
 	var loggers sync.WaitGroup
 	defer loggers.Wait()
 	defer cancel()
@@ -45,9 +45,21 @@ func testReadWriteOpenReachesTheEndOfABusyLog(t *testing.T, f fixture) {
 			}
 		})
 	}
-	_, err := io.ReadAll(openFile(t, path, os.O_RDWR))
-	require.NoError(t, err)
-	require.NoError(t, ctx.Err(), "the read ends only after the loggers")
+	// One pass can reach the end by chance, between two appends.
+	const passCount, maxReadCount = 30, 300
+	buffer, readCount := make([]byte, 256*kibibyte), 0
+	for range passCount {
+		reader := openFile(t, path, os.O_RDWR)
+		var err error
+		for ; err == nil; readCount++ {
+			require.Less(t, readCount, maxReadCount, "the reads keep finding new appends")
+			_, err = reader.Read(buffer)
+			time.Sleep(time.Millisecond) // Like logrotate, which writes its copy here.
+		}
+		require.ErrorIs(t, err, io.EOF)
+		require.NoError(t, reader.Close())
+	}
+	t.Logf("%d passes needed %d reads", passCount, readCount)
 }
 
 // testReaderOpenOfALogEndsWithinTheTimeout needs the client.timeout of TestOutages.
