@@ -16,7 +16,7 @@ install:
 
 # Needs root, which the tests use to mount, switch users and create network namespaces.
 test: test-dependencies
-	$(MAKE) test-unit test-simulation test-cluster
+	$(MAKE) test-unit test-simulation test-cluster test-kernels
 
 test-dependencies:
 	scripts/install-test-dependencies

@@ -16,6 +16,7 @@ contents:
   - { src: packaging/systemd/*.service, dst: /usr/lib/systemd/system/, file_info: &data { mode: 0644 } }
   - { src: packaging/monitoring/*, dst: /usr/share/vulcan/, file_info: *data }
   - { src: packaging/samba/*, dst: /usr/share/vulcan/, file_info: *data }
+  - { src: "*.md", dst: /usr/share/doc/vulcan/, file_info: *data }
   - { src: docs/*.md, dst: /usr/share/doc/vulcan/, file_info: *data }
   - { src: docs/formats/*.md, dst: /usr/share/doc/vulcan/formats/, file_info: *data }
   - { src: LICENSE, dst: /usr/share/doc/vulcan/copyright, file_info: *data }

@@ -5,8 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,7 +40,11 @@ func TestNodeThatJoinedAStoppedClusterInheritsItsSettings(t *testing.T) {
 	}), t}
 	f.joinStoppedCluster()
 	f.startNodes(f.getNode("meta0"))
-	time.Sleep(time.Second) // meta0 usually finds no peer at its start.
+	f.waitUntil("meta0 has found no peer", func() bool {
+		log, err := os.ReadFile(f.GetLogPath(f.getNode("meta0")[0]))
+		require.NoError(t, err)
+		return strings.Contains(string(log), "meta.inherit: history does not expire")
+	})
 	f.StartStoppedNodes()
 	f.requireHealthy()
 	f.waitUntil("meta0 leads a shard", func() bool {

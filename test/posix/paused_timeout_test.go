@@ -29,7 +29,8 @@ func TestPauseOfAMountDoesNotCountAgainstItsTimeout(t *testing.T) {
 		_, err := os.ReadFile(f.a + "/file")
 		result <- err
 	}()
-	time.Sleep(time.Second)
+	waitUntilBlockedInMount(t, os.Getpid())
+	time.Sleep(time.Second) // A part of the timeout passes before the pause, and a part after it.
 	runWhilePaused(t, f, 0, func() { time.Sleep(timeout) })
 	time.Sleep(time.Second)
 	require.NoError(t, f.SignalNode(metaNode, unix.SIGCONT))

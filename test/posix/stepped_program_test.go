@@ -2,9 +2,13 @@ package posix
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -87,6 +91,19 @@ func (p *steppedProgram) readLine() string {
 func (p *steppedProgram) requireLine(expected string) {
 	p.t.Helper()
 	require.Equal(p.t, expected, p.readLine())
+}
+
+// waitUntilBlockedInMount waits until a thread of the process sleeps for a FUSE reply or a page's writeback.
+func waitUntilBlockedInMount(t *testing.T, processID int) {
+	t.Helper()
+	blockingFunction := regexp.MustCompile(`request_wait_answer|fuse_|folio_wait`)
+	waitUntil(t, "the process waits for its mount", func() bool {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/wchan", processID))
+		return slices.ContainsFunc(paths, func(path string) bool {
+			function, _ := os.ReadFile(path) // The thread may have exited.
+			return blockingFunction.Match(function)
+		})
+	})
 }
 
 // requireNoLine fails if the program sends a line within blockedCallDuration.

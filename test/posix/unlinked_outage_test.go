@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
@@ -43,7 +44,13 @@ while True:
 		require.NoError(t, f.SignalNode(node, unix.SIGSTOP))
 		defer func() { require.NoError(t, f.SignalNode(node, unix.SIGCONT)) }()
 	}
-	time.Sleep(500 * time.Millisecond)
+	for _, node := range f.ListNodes(localcluster.RoleMeta) {
+		waitUntilStopped(t, f, node)
+	}
+	time.Sleep(lease.DefaultDuration) // Until then a lease may answer the opens.
+	for _, opener := range openers {
+		waitUntilBlockedInMount(t, opener.command.Process.Pid)
+	}
 	for _, programs := range [][]*steppedProgram{holders, openers} {
 		for _, program := range programs {
 			require.NoError(t, program.command.Process.Kill())

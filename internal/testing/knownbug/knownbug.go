@@ -2,7 +2,7 @@
 //
 // Such a test checks its setup and every unrelated result as usual. It accepts two
 // outcomes of the call under test, the correct one and the bug's symptom, and
-// reports here which it saw. The README's known issues describe each bug.
+// reports here which it saw. docs/known-issues.md describes each bug.
 package knownbug
 
 import "testing"
@@ -16,15 +16,4 @@ func ExpectFailure(t testing.TB, bugID string, hasSymptom bool, symptom string) 
 		return
 	}
 	t.Logf("expected failure, open bug %s: %s", bugID, symptom)
-}
-
-// ExpectIntermittentFailure is ExpectFailure for a bug that depends on timing or on
-// the kernel's version. It accepts a run without the symptom.
-func ExpectIntermittentFailure(t testing.TB, bugID string, hasSymptom bool, symptom string) {
-	t.Helper()
-	if !hasSymptom {
-		t.Logf("open bug %s did not show in this run", bugID)
-		return
-	}
-	ExpectFailure(t, bugID, hasSymptom, symptom)
 }
