@@ -2,6 +2,7 @@ package posix
 
 import (
 	"os"
+	"strconv"
 	"testing"
 	"time"
 
@@ -157,13 +158,14 @@ os.ftruncate(output, 0)
 os.write(output, b"former holder")
 signal.signal(signal.SIGTERM, lambda *_: os.execv("/bin/echo", ["echo", "executed"]))
 os.chdir("/")
-send_line("written")
+send_line(os.getpid())
 wait_for_resume()
 os.killpg(0, signal.SIGTERM)`)
-	job.requireLine("written")
+	childID, err := strconv.Atoi(<-job.lines)
+	require.NoError(t, err)
 	resumeStorage := f.pauseStorageNodes(t)
 	job.resumeProgram()
-	waitUntilBlockedInMount(t, job.command.Process.Pid)
+	waitUntilBlockedInMount(t, childID)
 	job.requireNoLine()
 	runWhilePaused(t, f, 0, func() {
 		require.NoError(t, unix.Flock(int(openFile(t, f.b+"/lock", os.O_RDWR).Fd()), unix.LOCK_EX))
