@@ -10,7 +10,7 @@ kernel keeps such a lock itself and sends no request.
 **Attempts.** The mount can neither forward nor refuse a call that it never sees. It could cause an error only by holding a
 conflicting lock on every open directory. That would block waiting callers forever, and break locks on one mount, which work.
 
-**Test.** `TestOpenLockBugs/DirectoryLockExcludesAnotherMount`, expected to fail.
+**Test.** `TestLockExclusion/DirectoryLockExcludesAnotherMount`, expected to fail.
 
 ## Proof of impossibility
 

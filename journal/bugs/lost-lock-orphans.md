@@ -17,7 +17,7 @@ needs the machine's fork events, for which a mount is not always privileged.
 **Fixed with fork events.** The fence uses the fork records of realuse-5. It refuses a recorded descendant, and admits a process whose
 recorded ancestry reaches one that is older than the holder. Without a record it infers as before, also for forks from before the mount's start.
 
-**Tests.** `TestOpenLockBugs/LostLockFencesExactlyTheDescendantsOfItsHolder`. `TestOrphansWithoutForkEvents` is expected to fail.
+**Tests.** `TestLockExclusion/LostLockFencesExactlyTheDescendantsOfItsHolder`. `TestOrphansWithoutForkEvents` is expected to fail.
 
 ## Proof of impossibility
 

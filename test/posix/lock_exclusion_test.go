@@ -12,8 +12,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
-// TestOpenLockBugs shows the bugs of locks for which the kernel gives a mount too little information.
-func TestOpenLockBugs(t *testing.T) {
+// TestLockExclusion shows the bugs of locks for which the kernel gives a mount too little information.
+func TestLockExclusion(t *testing.T) {
 	runCases(t, startClusterWithShortSessions(t).Cluster,
 		testDirectoryLockExcludesAnotherMount,
 		testLostLockFencesExactlyTheDescendantsOfItsHolder,

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// TestOpenOrderingBugs shows open bugs between overlapping calls or opens.
-func TestOpenOrderingBugs(t *testing.T) {
+// TestOrderOfChangesAcrossOpens shows open bugs between overlapping calls or opens.
+func TestOrderOfChangesAcrossOpens(t *testing.T) {
 	runCases(t, startCluster(t),
 		testLinkCountDuringFailingLinks,
 	)
