@@ -70,3 +70,24 @@ while True:
 		assert.Equal(t, expected, startSQLiteProgram(t, d.fixture, checkRemotely).readLine())
 	}
 }
+
+func TestKilledLMDBCreatorKeepsOnlyItsDatabaseThroughALongOutage(t *testing.T) {
+	f := newFixture(t, startCluster(t))
+	creator := startSteppedProgram(t, f.a, `
+lock = os.open("lock.mdb", os.O_RDWR | os.O_CREAT)
+fcntl.lockf(lock, fcntl.LOCK_EX, 1)
+os.write(lock, bytes.fromhex("dec0efbe"))
+data = os.open("data.mdb", os.O_RDWR | os.O_CREAT)
+fcntl.lockf(lock, fcntl.LOCK_SH, 1)
+os.write(data, b"transaction")
+os.write(os.open("file", os.O_RDWR | os.O_CREAT), b"output")
+send_line("written")
+signal.pause()`)
+	creator.requireLine("written")
+	resumeStorage := f.pauseStorageNodes(t)
+	creator.killProcess()
+	resumeStorage()
+	waitUntil(t, "the database is saved", func() bool { return loadFile(t, f.b+"/data.mdb") == "transaction" })
+	require.Equal(t, "output", loadUnpublishedRevision(t, f))
+	require.Empty(t, loadFile(t, f.b+"/file"))
+}

@@ -15,15 +15,24 @@ import (
 // isInClaimedDatabase reports whether process shares w with the users of a database whose shared memory it has open.
 func (w *workingCopy) isInClaimedDatabase(process procfs.ThreadID) bool {
 	f := w.file
-	isSharedUpdate := func(h *Handle) bool {
-		return h.copy == w && needsUpdateView(h.flags) && (h.isDatabaseOpenLocked() || w.hasLockLocked())
+	var hasUpdater, isShared bool
+	f.mu.Lock()
+	for _, h := range f.handles {
+		if h.copy == w && needsUpdateView(h.flags) {
+			hasUpdater, isShared = true, isShared || h.isDatabaseOpenLocked() || w.hasLockLocked()
+		}
 	}
-	if !evaluate(f, func() bool { return slices.ContainsFunc(f.handles, isSharedUpdate) }) {
+	f.mu.Unlock()
+	if !hasUpdater {
 		return false
 	}
+	entry := f.getEntry()
 	for key := range f.table.openFiles.Range {
 		sibling := key.(*File)
-		if sibling.getEntry().directory == f.getEntry().directory && sibling.isClaimedMemoryOf(process) {
+		// The creator of an LMDB environment opens its data file before the claim, so that open is not shared.
+		dataName, isLMDBLock := applications.FindLMDBDataName(sibling.getEntry().name)
+		if sibling.getEntry().directory == entry.directory && (isShared || isLMDBLock && dataName == entry.name) &&
+			sibling.isClaimedMemoryOf(process) {
 			return true
 		}
 	}
