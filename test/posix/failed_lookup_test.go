@@ -24,6 +24,7 @@ func TestFailedLookupKeepsMounts(t *testing.T) {
 	runCases(t, testcluster.Start(t, testcluster.Options{StorageCount: 3, MountCount: 2, Configure: setTimeout}),
 		testDeniedLookupKeepsMounts,
 		testDeniedLookupGivesNoReference,
+		testDeniedLookupHidesAnUnusedDirectory,
 		testLookupInAnOutageKeepsMounts,
 	)
 }
@@ -81,6 +82,14 @@ func testDeniedLookupGivesNoReference(t *testing.T, f fixture) {
 			setpriv --reuid 1003 cat "$PWD/volume/file" 2>&1 | sed 's/.*: //'; cat volume/file`))
 		require.ErrorIs(t, otherUser.open(project+"/volume", unix.O_PATH), unix.EACCES)
 	})
+}
+
+func testDeniedLookupHidesAnUnusedDirectory(t *testing.T, f fixture) {
+	runShell(t, f.a, `mkdir -m 700 closed; mkdir closed/child; ln -s closed/child link; ln -s closed/child/../.. parent`)
+	for name, flags := range map[string]int{"/link": os.O_WRONLY, "/parent": os.O_RDONLY} {
+		require.DirExists(t, f.a+"/closed/child")
+		require.ErrorIs(t, otherUser.open(f.a+name, flags), unix.EACCES, name)
+	}
 }
 
 func testLookupInAnOutageKeepsMounts(t *testing.T, f fixture) {

@@ -20,6 +20,7 @@ func TestNodeSelection(t *testing.T) {
 		testMoveOntoItselfFromANestedMountOrInAContainer,
 		testLibraryMoveOntoItselfThroughTwoMounts,
 		testMoveBetweenTwoMountsReplacesOtherEntries,
+		testRemovalsThatAreNoMovesSucceed,
 	)
 }
 
@@ -107,4 +108,13 @@ func testMoveBetweenTwoMountsReplacesOtherEntries(t *testing.T, f fixture) {
 		mkdir links target; echo new > file; ln file links/file; echo old > target/file
 		mv file "$1/links"; mv "$1/links/file" target
 		find . -type f; cat target/file`, f.b))
+}
+
+func testRemovalsThatAreNoMovesSucceed(t *testing.T, f fixture) {
+	require.Empty(t, runShell(t, f.a, `echo saved | tee file > rewritten; python3 -c "$2" "$1/file"; ls`, f.b, `
+import os
+os.unlink("file")
+open("rewritten").read()
+assert os.system("echo saved > rewritten") == 0
+os.unlink("rewritten")`))
 }

@@ -1,6 +1,8 @@
 package fuse
 
 import (
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -46,14 +48,21 @@ func (fs *fileSystem) selectDirectoryNode(i *inode, at dentryKey) *kernelNode {
 
 // setDentryKey records where the kernel has the directory n. The caller holds inode.mu.
 func (fs *fileSystem) setDentryKey(n *kernelNode, at dentryKey) {
-	n.dentryKey.Store(&at)
+	if n.dentryKey.Swap(&at) != nil {
+		n.inode.use.lastMove.Store(new(time.Now()))
+		n.recordWalk(time.Now())
+		if n.inode.use.mayBeEntered.Load() {
+			n.recordEntering()
+		}
+	}
 	at.parent.hasSubdirectory.Store(true)
 	fs.directoryNodes.replace(at, n)
 }
 
 // listAncestry returns the directory n and its ancestors in the kernel's tree, the root last.
 func (n *kernelNode) listAncestry() []*kernelNode {
-	ancestry := []*kernelNode{n}
+	const typicalDepth = 16 // The constant capacity lets the slice stay on the caller's stack.
+	ancestry := append(make([]*kernelNode, 0, typicalDepth), n)
 	// The bound ends a walk that concurrent renames keep in a cycle.
 	for at := n.dentryKey.Load(); at != nil && len(ancestry) < unix.PathMax; at = at.parent.dentryKey.Load() {
 		ancestry = append(ancestry, at.parent)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/mountpoint"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -30,6 +31,8 @@ const (
 	moveTimeout       = 5 * time.Second
 	moveRetryInterval = 10 * time.Millisecond
 	maxMoveAttempts   = 10
+	// deadlockCheckInterval is how long a LOOKUP and the child process of a move can wait for each other.
+	deadlockCheckInterval = 50 * time.Millisecond
 	// moveRetention exceeds the time for which a request from before a move can remain unanswered.
 	moveRetention = time.Minute
 
@@ -55,13 +58,19 @@ type dentryMove struct {
 	endRequestID atomic.Uint64
 }
 
+// moveHelper is a child process that moves node to path.
+type moveHelper struct {
+	node *kernelNode
+	path string
+}
+
 // dentryMoves has the running and recent moves.
 type dentryMoves struct {
 	// mu serializes the changes of byFormerKey.
 	mu          sync.Mutex
 	byFormerKey table[dentryKey, *dentryMove]
-	// helpers has the node that each child process moves. lastHelperRequestID is the id of their latest LOOKUP.
-	helpers             table[threadID, *kernelNode]
+	// helpers has the running child processes. lastHelperRequestID is the id of their latest LOOKUP.
+	helpers             table[threadID, moveHelper]
 	lastHelperRequestID atomic.Uint64
 }
 
@@ -77,7 +86,7 @@ func (m *dentryMoves) findHelperNode(thread threadID) *kernelNode {
 	if m.helpers.size.Load() == 0 {
 		return nil
 	}
-	return m.helpers.get(thread)
+	return m.helpers.get(thread).node
 }
 
 // recordReply notes that a LOOKUP is about to return directory at another dentry key than former.
@@ -129,13 +138,31 @@ func (m *dentryMove) certainlyFollows(requestTime time.Time) bool {
 	return replyTime != nil && requestTime.Before(*replyTime)
 }
 
-// waitForSuccess reports whether the dentry has left its former key within moveTimeout.
-func (m *dentryMove) waitForSuccess(ctx context.Context) bool {
-	select {
-	case <-m.finished:
-		return m.err == nil
-	case <-time.After(moveTimeout): // The child may wait uninterruptibly for a lock.
-	case <-ctx.Done():
+// waitForSuccess reports whether the dentry of move has left its former key within moveTimeout. at is zero, or the
+// dentry key of the waiting LOOKUP. If a rename has restored that name, the child process can wait for that LOOKUP.
+func (m *dentryMoves) waitForSuccess(ctx context.Context, move *dentryMove, at dentryKey) bool {
+	ctx, cancel := context.WithTimeout(ctx, moveTimeout) // The child may wait uninterruptibly for a lock.
+	defer cancel()
+	for {
+		select {
+		case <-move.finished:
+			return move.err == nil
+		case <-ctx.Done():
+			return false
+		case <-time.After(deadlockCheckInterval):
+			if at.parent != nil && m.isMovingThrough(move.node, at.getPath()) {
+				return false
+			}
+		}
+	}
+}
+
+// isMovingThrough reports whether a child process is moving directory to or below path.
+func (m *dentryMoves) isMovingThrough(directory *kernelNode, path string) bool {
+	for _, helper := range m.helpers.All {
+		if helper.node == directory && mountpoint.IsWithin(helper.path, path) {
+			return true
+		}
 	}
 	return false
 }
@@ -206,7 +233,7 @@ func (fs *fileSystem) runMoveHelper(ctx context.Context, directory *kernelNode, 
 		err = child.Start()
 	}
 	if err == nil {
-		fs.moves.helpers.replace(threadID(child.Process.Pid), directory)
+		fs.moves.helpers.replace(threadID(child.Process.Pid), moveHelper{directory, path})
 		defer fs.moves.helpers.remove(threadID(child.Process.Pid))
 		err = errors.Join(input.Close(), child.Wait())
 	}

@@ -4,46 +4,20 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/base/mountpoint"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // If the LOOKUP of a name that the kernel remembers returns another node, or any error but ENOMEM and EINTR, the
 // kernel drops the dentry. That detaches all mounts on and below it, in every mount namespace, so that writes reach
 // the directories that they covered. It also makes getcwd fail there. See journal/dentry-retention.md.
-
-// hasMounts reports whether something is mounted on or below a dentry key, in any visible mount namespace.
-func (fs *fileSystem) hasMounts(at dentryKey) bool {
-	device, err := fs.getDevice()
-	path := at.getPath()
-	return err == nil && slices.ContainsFunc(procfs.ListMountPoints(device, func(threadID) bool { return true }),
-		func(mountPoint string) bool { return mountpoint.IsWithin(mountPoint, path) })
-}
-
-func (fs *fileSystem) listWorkingDirectories() map[uint64]bool {
-	device, _ := fs.getDevice() // After an error, no directory has this device number.
-	return procfs.ListWorkingDirectories(device)
-}
-
-// hasWorkingDirectory reports whether a visible process works in or below directory.
-func (fs *fileSystem) hasWorkingDirectory(directory *kernelNode) bool {
-	for number := range fs.listWorkingDirectories() {
-		for _, n := range fs.listNodes(ids.Inode(number)) {
-			if slices.Contains(n.listAncestry(), directory) {
-				return true
-			}
-		}
-	}
-	return false
-}
 
 // keepDentry answers a LOOKUP that has failed with status, although the name may still exist.
 func (fs *fileSystem) keepDentry(
@@ -54,13 +28,21 @@ func (fs *fileSystem) keepDentry(
 		return status
 	}
 	fs.requests.EnsureReader()
+	isUnused := sync.OnceValue(func() bool {
+		// A mount that cannot see its caller cannot see the mounts of other jobs either.
+		return header.Pid != 0 &&
+			(directory == nil || !fs.listWorkingDirectories(directory)[uint64(directory.inode.number)]) &&
+			!fs.hasMounts(at) && !fs.moves.findMove(at).mayFollow(header.Unique)
+	})
+	// A deferred denial can reveal that the directory exists.
+	if status == fuse.EACCES && (directory == nil || !fs.hasWorkingDirectory(directory)) && isUnused() {
+		return status
+	}
 	call := systemcall.Wait(int(header.Pid))
 	if directory != nil && fs.canDeferError(header, call, at) {
 		return fs.deferError(header, call, directory, status, out)
 	}
-	// A mount that cannot see its caller cannot see the mounts of other jobs either.
-	if header.Pid != 0 && !fs.hasMounts(at) && !fs.moves.findMove(at).mayFollow(header.Unique) &&
-		(directory == nil || !fs.listWorkingDirectories()[uint64(directory.inode.number)]) {
+	if isUnused() {
 		return status
 	}
 	if fs.getDeferredError(header) == fuse.Status(syscall.ESTALE) {
@@ -141,8 +123,12 @@ func (fs *fileSystem) replyAfterMove(
 	if !hasMounts && (!canWait || !canDefer()) {
 		return fuse.OK, false
 	}
+	blocked := at
+	if hasMounts { // An earlier reply could only be EINTR.
+		blocked = dentryKey{}
+	}
 	// ESTALE makes the kernel repeat the path walk. A later LOOKUP that got the node could move the dentry back.
-	if canWait && move.waitForSuccess(ctx) && move.certainlyFollows(lookupTime) && canDefer() {
+	if canWait && fs.moves.waitForSuccess(ctx, move, blocked) && move.certainlyFollows(lookupTime) && canDefer() {
 		return fs.deferError(header, call, move.node, fuse.Status(syscall.ESTALE), out), true
 	}
 	if hasMounts && (move.hasFailed() || move.followsFailure) { // A program may repeat its call forever after EINTR.

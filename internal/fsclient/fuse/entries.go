@@ -110,7 +110,7 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 	if err := fs.files.CheckUnlink(ctx, parent.inode.number, name); err != nil {
 		return fs.toStatus(err)
 	}
-	if err := fs.checkSelfMove(ctx, header, dentryKey{parent, name}); err != nil {
+	if err := fs.checkSelfMove(ctx, header, dentryKey{parent, name}, previous); err != nil {
 		return fs.toStatus(err)
 	}
 	if err := fs.checkSelfCopy(ctx, ctx.thread, dentryKey{parent, name}, previous); err != nil {

@@ -21,6 +21,7 @@ type inode struct {
 	// lastRename is this mount's last rename into or out of a directory. lastCreate is
 	// its last successful CREATE there, unless that opened an existing file.
 	lastRename, lastCreate eventTime
+	use                    directoryUse
 	// dataReads and stateReads are the latest series of each kind in a directory, or nil.
 	dataReads, stateReads atomic.Pointer[siblingReads]
 

@@ -106,6 +106,9 @@ func (fs *fileSystem) lookUpName(
 	if state.IsDirectory() {
 		fs.recordDescent(ctx, n, depth+1)
 		fs.clearDeferredError(deferredErrorKey{ctx.thread, n.id})
+		n.recordWalk(time.Now())
+	} else {
+		at.parent.recordWalk(time.Now())
 	}
 	return fuse.OK
 }
@@ -170,6 +173,9 @@ func (fs *fileSystem) replyWithEntry(
 		if tracked.openedState = state; openfile.IsWritable(flags) {
 			tracked.openedState = metaclient.State{}
 		}
+	}
+	if call.IsStatByPath() || call == (systemcall.Call{}) {
+		tracked.examinedInode = i.number
 	}
 	tracked.lookupNode, tracked.lookupPosition, tracked.lookupTime, tracked.lookupCall = n.id, at, time.Now(), call
 	tracked.sambaStat = sambaStat{}

@@ -130,7 +130,7 @@ func (fs *fileSystem) checkAncestry(ctx context.Context, ancestry []*kernelNode,
 	}
 	for _, n := range moved {
 		if move := fs.startMove(n, *n.dentryKey.Load()); canWait {
-			move.waitForSuccess(ctx) // After a failure, the repeated walk gets ESTALE too.
+			fs.moves.waitForSuccess(ctx, move, dentryKey{}) // After a failure, the repeated walk gets ESTALE too.
 		}
 	}
 	return syscall.ESTALE

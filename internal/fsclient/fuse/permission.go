@@ -125,6 +125,9 @@ func (fs *fileSystem) Access(_ <-chan struct{}, input *fuse.AccessIn) fuse.Statu
 	}
 	access := namespacepb.Access(input.Mask)
 	if n.inode.isDirectory() {
+		if access == namespacepb.AccessExecute {
+			n.recordEntering()
+		}
 		return fs.toStatus(fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, access))
 	}
 	attributes, err := fs.getPermissions(ctx, threadID(input.Pid), n)

@@ -29,8 +29,14 @@ import (
 const selfMoveCheckTimeout = 5 * time.Second
 
 // checkSelfMove returns EBUSY if one of the caller's arguments names the entry at through another mount.
-func (fs *fileSystem) checkSelfMove(ctx context.Context, header *fuse.InHeader, at dentryKey) error {
+// previous is the caller's state after its LOOKUP of that entry.
+func (fs *fileSystem) checkSelfMove(
+	ctx context.Context, header *fuse.InHeader, at dentryKey, previous threadState,
+) error {
 	thread := threadID(header.Pid)
+	if fs.isUnexaminedFile(at, previous) {
+		return nil
+	}
 	arguments := fs.findArgumentsWithName(thread, at.name)
 	if len(arguments) == 0 {
 		return nil
@@ -58,6 +64,12 @@ func (fs *fileSystem) checkSelfMove(ctx context.Context, header *fuse.InHeader, 
 	case <-time.After(selfMoveCheckTimeout):
 	}
 	return nil
+}
+
+// isUnexaminedFile reports whether a file is being removed without the stat with which a move checks its destination.
+func (fs *fileSystem) isUnexaminedFile(at dentryKey, previous threadState) bool {
+	n := fs.nodes.get(previous.lookupNode)
+	return n != nil && previous.lookupPosition == at && n.inode.number != previous.examinedInode
 }
 
 // commandLine has the arguments of a thread by their last components. A long series of removals reads it rarely.

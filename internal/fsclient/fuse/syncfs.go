@@ -9,7 +9,7 @@ import (
 // go-fuse has neither SYNCFS nor the capability with which a mount of root asks for it, from protocol 7.47.
 const (
 	opcodeSyncFS     = 50
-	capabilitySyncFS = 1 << 43
+	capabilitySyncFS = 1 << 44
 )
 
 // syncFileSystem serves sync and syncfs.

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
@@ -69,6 +70,8 @@ type threadState struct {
 	sambaStat sambaStat
 	// openedState is that of the file that the thread last opened by name, if it did so only for reading.
 	openedState metaclient.State
+	// examinedInode is the last inode other than a directory whose LOOKUP may have been part of a stat, or 0.
+	examinedInode ids.Inode
 	// commandLine is nil before the thread's first removal.
 	commandLine *commandLine
 	// caller caches the supplementary groups that were read at callerTime. A thread can change
@@ -114,6 +117,9 @@ func (t *threadTable) removeIdle(now time.Time) {
 			idleTime := min(now.Sub(state.lookupTime), now.Sub(state.entryTime), now.Sub(state.callerTime))
 			if idleTime > threadIdleTimeout || isFull && !state.isRetry() && idleTime > time.Second {
 				delete(shard.threads, id)
+				if state.examinedInode != 0 && !procfs.HasExited(id) { // It may be waiting at the prompt of mv -i.
+					shard.threads[id] = threadState{examinedInode: state.examinedInode, entryTime: now}
+				}
 			}
 		}
 		shard.mu.Unlock()

@@ -17,9 +17,13 @@ func ListMountPoints(device uint64, isSelected func(ThreadID) bool) (paths []str
 	type mountTableID struct{ namespace, root string }
 	isRead := make(map[mountTableID]bool)
 	hasProcess(func(process ThreadID) bool {
+		namespace := ReadMountNamespace(process).ID
+		// Only the table of a process that has called chroot omits mounts.
+		if isRead[mountTableID{namespace, "/"}] || !isSelected(process) {
+			return false
+		}
 		root, _ := os.Readlink(fmt.Sprintf("/proc/%d/root", process)) // The namespace is unreadable too after an error.
-		table := mountTableID{ReadMountNamespace(process).ID, root}
-		if !isRead[table] && isSelected(process) {
+		if table := (mountTableID{namespace, root}); !isRead[table] {
 			mounts := readMounts(process)
 			isRead[table] = table.namespace != "" && len(mounts) > 0
 			paths = append(paths, selectMountPoints(mounts, device)...)
