@@ -11,8 +11,11 @@ releases a backup that no shard has confirmed once that session has ended. Both 
 | Confirm after the rename | Rejected: a kill in between would leave a backup file whose blocks are collected |
 
 **Limit.** A kill between the confirmation and the rename leaves a listed backup whose complete file has a temporary name. Holds from before a
-declared loss are kept, because it may have taken their confirmation. The temporary file of a killed command remains.
+declared loss are kept, because it may have taken their confirmation.
+
+**The temporary file** has a fixed prefix, and its writer holds an `flock`. The next backup in that directory removes the unlocked ones.
+`O_TMPFILE` was rejected, because NFS lacks it.
 
 **Cost.** One list call per shard every 10 s.
 
-**Test.** `TestClusterReleasesTheBackupOfAKilledCommand`.
+**Test.** `TestClusterReleasesTheBackupOfAKilledCommand`, `TestBackupRemovesTheFileOfAKilledCommand`.

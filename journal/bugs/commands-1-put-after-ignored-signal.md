@@ -7,5 +7,6 @@
   overwrites it. SIGXFSZ, SIGVTALRM, SIGIO and SIGPWR now fail `put` too.
 - **Open.** SIGPIPE and SIGPROF. A closed connection raises SIGPIPE too, and the runtime does not pass SIGPROF to `os/signal`.
 - **Cost.** One read of `/proc` per start. `put` still fails if only the producer handles or ignores the signal.
-- **Final fix.** Release 0.6.0 [replaces this mechanism](../put-of-a-stream.md), which closes the remaining cases.
+- **Final fix.** Release 0.6.0 [replaces this mechanism](../put-of-a-stream.md), which closes the cases that saved partial input.
+  A signal that the job ignores fails a bare `put -` again, with an error that names it. `--command` and `--size` are unaffected.
 - **Test.** `TestPutSavesNoIncompleteInput`, `TestPutSavesCompleteInput`.

@@ -22,4 +22,6 @@ without A, so the second does too. No kernel behaviour is involved.
 No other default path of `meta.high-water-mark` helps. If the data directory has its own volume, `/etc` is already outside its image. If it is on the
 root volume, an image has every durable file of the machine, and `/run` does not survive the reboot.
 
+Checked by a second model.
+
 **Not tried.** Storage nodes could record the control group's log position. That would reveal an image that is older than their last heartbeat.

@@ -16,6 +16,8 @@
   files. Until the restore begins, those nodes have the same files and get the same request. Only refusing all such tokens would differ,
   and `vulcan token` promises that they are valid.
 - **Cost:** A field of format 3. Valid tokens of the lost cluster are refused in that interval too.
-- **Second fix:** Release 0.6.0 refuses all such tokens in that interval. A deployment creates its tokens after it has started the metadata nodes.
-  A flag for replacement nodes was rejected, because the default would stay unsafe.
-- **Tests:** `TestRevokedTokenCannotJoinBeforeARestore` and `TestOfflineTokenJoinsOnlyOnceTheRevocationsAreRestored`.
+- **Failed second fix:** Refusing all such tokens in that interval. A new cluster could then not get its first storage node with a token from
+  before its start, or from a start that took over 3 s. A flag for replacement nodes was rejected, because the default would stay unsafe.
+- **Final fix:** An empty cluster accepts them. A restore revokes all those joins before it loads any data, and refuses further ones.
+- **Limit:** A join under a real machine's name and role gets that name revoked. Emptying the nodes again before the restore erases the record of a join.
+- **Tests:** `TestRevokedTokenCannotJoinBeforeARestore`, `TestRevokedOfflineTokenGivesNoAccessToRestoredFiles`, `TestOfflineTokensJoinANewCluster`.

@@ -14,3 +14,6 @@ No repair can always choose the one right name. Take a file on the shard of `I` 
 continues with `rm L/2`, and another with `rm J/3`. In both, the shards of `L` and `J` lose everything from that call on, and that of `I` keeps
 a link count of 1, without the name that was removed. The surviving inodes, entries and histories are equal, but the right names differ.
 The repair therefore keeps both and logs them. No kernel behaviour is involved.
+
+Checked by a second model. It holds for the records that shards store today. If the file's shard also stored the name of each link and
+removal, a repair could decide both this case and the one with `chmod`. That was not built.

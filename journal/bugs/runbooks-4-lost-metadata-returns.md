@@ -22,4 +22,4 @@
 - **Tests:** `TestLostMetadataNodeThatReturnsAfterARestoreIsNotUsed`, `TestLostMetadataNodeStopsBesideItsRestoredPeer`,
   `TestCommandBesideARestoreDrillUsesTheWorkingCluster`.
 - **Third fix:** [Storage nodes](../storage-nodes-as-witnesses.md) must confirm the metadata before it opens a session, which covers a process without a record
-  (`TestStorageNodesRevealThatMetadataWasReplaced`).
+  (`TestStorageNodesRevealThatMetadataWasReplaced`, `TestMinorityOfStorageNodesRevealsThatMetadataWasReplaced`).

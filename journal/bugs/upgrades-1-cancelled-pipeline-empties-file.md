@@ -17,3 +17,5 @@ Compare `printf part | vulcan put - FILE` with `(printf part; exit 1) | vulcan p
 by the shell before `put` executes its first instruction. Its exit status then exists only in the shell's memory. `put` inherits a pipe with
 the same four bytes, and `pipe_read` (`fs/pipe.c`, Linux 6.12) returns 0 on `!pipe->writers`, which records no cause. The first run must
 save, so the second does too.
+
+Checked against Linux's source by a second model.

@@ -3,19 +3,21 @@ package controlclient
 import (
 	"context"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 // FetchMetadataRecords asks those of nodes that are not removed which metadata they have used last, and returns the
-// answers by address. It needs no leader. A node that has never had a map answers with nil.
+// answers by address. It needs no leader. The answer of a node without a record is nil.
 func (c *Client) FetchMetadataRecords(
 	ctx context.Context, nodes []*controlpb.StorageNode,
 ) map[string]*controlpb.ClusterMap {
 	addresses, records := listStorageAddresses(nodes), make(map[string]*controlpb.ClusterMap)
-	responses, _ := callNodes(ctx, c, addresses, controlpb.GetMetadataRecord, &controlpb.GetMapRequest{})
+	responses, failures := callEachNode(ctx, c, addresses, controlpb.GetMetadataRecord, &controlpb.GetMapRequest{})
 	for index, response := range responses {
-		if response != nil {
-			records[addresses[index]] = response.Map
+		// Release 0.5.0 lacks the method, and answers Invalid.
+		if response != nil || fserr.Is(failures[index], fserr.Invalid) {
+			records[addresses[index]] = response.GetMap()
 		}
 	}
 	return records

@@ -24,6 +24,17 @@ const ReplicaWaitAction = "start the awaited nodes with their disks or, if those
 func callNodes[Request, Response any](
 	ctx context.Context, c *Client, addresses []string, method *rpc.Method[Request, Response], request *Request,
 ) ([]*Response, error) {
+	responses, failures := callEachNode(ctx, c, addresses, method, request)
+	if !slices.Contains(failures, nil) {
+		return responses, errors.Join(failures...)
+	}
+	return responses, nil
+}
+
+// callEachNode returns a response or an error for each address.
+func callEachNode[Request, Response any](
+	ctx context.Context, c *Client, addresses []string, method *rpc.Method[Request, Response], request *Request,
+) ([]*Response, []error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
 	defer cancel()
 	responses, failures := make([]*Response, len(addresses)), make([]error, len(addresses))
@@ -31,10 +42,8 @@ func callNodes[Request, Response any](
 	for index, address := range addresses {
 		calls.Go(func() { responses[index], failures[index] = method.Call(ctx, c.endpoint.Pool, address, request) })
 	}
-	if calls.Wait(); !slices.Contains(failures, nil) {
-		return responses, errors.Join(failures...)
-	}
-	return responses, nil
+	calls.Wait()
+	return responses, failures
 }
 
 // nodeSurvey holds what the running nodes know of the metadata nodes.

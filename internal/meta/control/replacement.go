@@ -68,6 +68,9 @@ func (l *leader) compareIncarnations() {
 	var addresses []string
 	var earliest rpc.Incarnation
 	for address, record := range l.shards.client.FetchMetadataRecords(l.ctx, silentNodes) {
+		if record == nil {
+			continue // Only its heartbeat can confirm the metadata.
+		}
 		other := record.DescribeIncarnation()
 		if !other.Replaces(current.clusterMap.DescribeIncarnation()) {
 			confirmingCount++
