@@ -28,6 +28,9 @@ The chosen option would leak access wherever no request follows. `canDeferError`
 
 Those calls get their own errno if no mount is on or below the name and it is no working directory, and `ENOMEM` otherwise.
 
+A symbolic link hides the end of a walk from the mount. Through one, a denied user got `EISDIR`, or success after `..`, for every cached directory.
+So a denial is deferred only for a directory with mounts or working directories.
+
 ## Moves
 
 `d_splice_alias` moves a directory's dentry if a LOOKUP returns its node under another name. The mount does that only for directories with
@@ -49,12 +52,20 @@ Wrong guesses:
   to `d_name`, so a request that is queued during the move arrives with the new name. We took that as the cause, without a trace. `findMoveDuringLookup`
   compares such a request with the caller's path. An uninspected call can still follow the old name during the move, or detach the mounts.
 - Two exchanged directories wait for each other's names. One now moves to a hidden name first.
+- If a rename restores the old name during a move, the child process and a LOOKUP of that name wait for each other for 5 s. Without mounts, the LOOKUP
+  now stops waiting after 50 ms. With the same rule for mounts, one mount vanished in about 5,000 renames at 40 to 70 per second, beside 4 readers.
+  Without it none did in 4,400. The cause is unknown, so that case keeps the long wait.
 
 ## Cost
 
 A successful lookup reads no more of `/proc` than before. The check for `..` now skips directories without known subdirectories, and also
 runs for a `stat` of other directories that no LOOKUP precedes. A failed lookup of a known directory, and the first lookup after a remote
 rename of one, scan `/proc`. The first lookup after a remote `rmdir` of one makes one more read.
+
+With 2,000 processes and a load average near 180, those scans took 53 to 88 ms of CPU time per renamed directory; 0.5.0 took 0.2 to 0.8 ms.
+Working directories are now scanned only after an ACCESS, which each `chdir` sends. A scan of mounts is reused for 1 s, for directories without a
+LOOKUP since 2 s before it. A series of 100 renames then took 0.7 ms each, in one run at half that load. A directory in recent use still costs one
+`readlink` per process.
 
 ## Proof of impossibility
 

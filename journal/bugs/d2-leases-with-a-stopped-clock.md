@@ -16,3 +16,5 @@ Take two runs that are equal until a client holds a lease. In the second, its vi
 and another client saves. After the resume, the client's memory and every clock have the same values in both runs, and no message needs to have arrived. So a call that
 sends no message gives the same answer in both, which is stale in the second. The save could wait for the client instead, but a
 crashed client would then block it forever. `lease_duration = "0s"` makes every call send a message.
+
+Checked by a second model.

@@ -18,3 +18,5 @@ conflicting lock on every open directory. That would block waiting callers forev
 `f_op->lock`. `fuse_dir_operations` has neither method. A FIFO gets `pipefifo_fops` from `init_special_inode`, which has neither too.
 So the call succeeds without a request, even while the mount is paused. Its only earlier requests are those of any `opendir`, which must
 succeed on all mounts at once. Polling `/proc/locks` finds the lock only after its holder has entered the critical section.
+
+Checked against Linux's source by a second model.

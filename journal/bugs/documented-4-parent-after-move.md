@@ -20,3 +20,5 @@ no further request, as `mkdir` of an existing directory does.
 This covers `getcwd` and `O_PATH` of a final `..`, until the mount has noticed the move. `sys_getcwd` in `fs/d_path.c` and `follow_dotdot` in
 `fs/namei.c` read `d_parent` and call no file system method, and `fuse_dentry_operations` has no `d_weak_revalidate`. So they return without the mount's
 process, also while it is paused or cut off. A rename cannot wait for such a mount without a bound.
+
+Checked against Linux's source by a second model.

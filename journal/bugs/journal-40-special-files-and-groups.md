@@ -14,3 +14,5 @@
 This holds without `default_permissions`. `proc_pid_get_link` jumps to the descriptor's dentry, which has no `d_weak_revalidate`. `may_open` calls
 `fuse_permission`, which returns 0 for `MAY_WRITE`, and `fifo_open` involves no file system. So the mount receives nothing that it could refuse.
 `default_permissions` applies to a whole connection; `journal/fuse-requests.md` has its cost.
+
+Checked against Linux's source by a second model.

@@ -9,13 +9,14 @@ destination, and then opens the source.
 
 **Fix:** A removal gives `EBUSY` in two cases, whatever the program is:
 
-- One of its arguments names the same entry through another Vulcan mount.
-- The thread has opened the file for reading, and a version with the same size and first MiB has replaced it since, as in Python's `shutil.move`.
+- One of its arguments names the same entry through another Vulcan mount. A file must also be the last one that the thread has examined with `stat`.
+- The thread has opened the file for reading, and another client's version with the same size and first MiB has replaced it since, as in Python's `shutil.move`.
 
 **Rejected:** Refusing `O_TRUNC` while the caller has the file open through another mount. Reading a file while rewriting it is what whole versions
-allow. Recognizing `mv` by its name missed `cp --remove-destination`.
+allow. Recognizing `mv` by its name missed `cp --remove-destination`. Allowing the removal of the earlier argument would let `rm /A/file /B/file` succeed,
+but also `rsync --remove-source-files /A/file /B/file`.
 
-**Still open:** A program whose paths are not arguments, and that removes the destination first. The first check also
+**Still open:** A program that has no such argument or calls no `stat`, and that removes the destination first. The first check also
 misses a source behind a symbolic link in the destination's mount, one whose mount does not answer within 5 s,
 and, in a container, a relative one with an absolute link. `vulcan restore` recovers the file.
 
@@ -29,3 +30,5 @@ and, in a container, a relative one with an absolute link. `vulcan restore` reco
 This covers programs whose paths are not arguments. `generic_fillattr` and `fuse_fillattr` take `st_dev` from the superblock, and each connection has its own.
 `do_renameat2` gives `EXDEV` before it looks up either last component. So the mounts receive the same requests as from a program that
 examines a file through one mount, and intends to remove it through the other. That removal must succeed.
+
+Checked against Linux's source by a second model.

@@ -33,3 +33,5 @@ NUL bytes of mount-5.
 `fuse_notify_store` and a write are the only ways to change a page that is mapped, and the journal of mount-5 says why the first does not suffice.
 A write needs a file with `FMODE_WRITE`, for which `__fput` calls `fsnotify_close`. That omits the event only for `FMODE_NONOTIFY`, which
 `build_open_flags` removes from a program's flags. Only fanotify's descriptors have it, and `fanotify_init` gives those only with `CAP_SYS_ADMIN`.
+
+Checked against Linux's source by a second model.

@@ -26,3 +26,5 @@ This covers a covered file that has a reader of an older version. That reader ca
 same name, as [realuse-6](realuse-6-deleted-suffix.md) shows. `lookup_fast` replaces a dentry only through `d_invalidate`, which calls `detach_mounts`.
 So the mount can only detach the cover or refuse the open. It detaches, because a refusal would let any user with a mount namespace
 block a file for the whole machine. The proof does not cover a file without other opens.
+
+Checked against Linux's source by a second model.

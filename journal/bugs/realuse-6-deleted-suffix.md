@@ -21,3 +21,5 @@ fail.
 `i_mapping` and one `i_size`. A writer and a reader can both map the file, and the reader must not see the writer's unsaved stores, so they need two
 inodes. The open by name of the second needs its inode under that name, so `fuse_dentry_revalidate` has to invalidate the first one's dentry.
 `d_splice_alias` hashes an old dentry again only for directories. The proof covers a second open; a `stat` alone could in principle keep the dentry.
+
+Checked against Linux's source by a second model.

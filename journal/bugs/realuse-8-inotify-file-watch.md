@@ -21,3 +21,5 @@ whose call the mount cannot inspect.
 `fsnotify_modify` reports to the marks of the written inode and of its parent. `inotify_add_watch` marks the inode that the name had then, which
 readers share. The writer needs another inode, as [realuse-6](realuse-6-deleted-suffix.md) shows, and no FUSE notification causes an event. So
 the write itself cannot report to that watch. Until the save, the watcher would also read the unchanged version.
+
+Checked against Linux's source by a second model.

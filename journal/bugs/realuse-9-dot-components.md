@@ -20,3 +20,5 @@ cannot inspect. Only `kernel_permissions` covers them. It stays off, because eve
 This holds without `default_permissions`. `may_lookup` calls `fuse_permission` with `MAY_EXEC`, which sends no request for a directory, and
 `handle_dots` calls no file system method. So `open("closed", O_PATH)`, which must succeed, and `open("closed/..", O_PATH)` send the same single LOOKUP.
 Only the path distinguishes them, which another thread can overwrite once `getname` has copied it. `openat(descriptor, "..", O_PATH)` sends nothing.
+
+Checked against Linux's source by a second model.

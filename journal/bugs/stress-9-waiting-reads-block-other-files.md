@@ -10,6 +10,11 @@
 
 ## Proof of impossibility
 
+This holds only with `FUSE_ASYNC_READ`. Without that flag, `fuse_send_readpages` uses `fuse_simple_request`, which no queue limits, but the reader
+then waits for each read-ahead request. That cost has not been measured, so the bug is not proved unfixable.
+
 `fuse_send_readpages` and the RELEASE of a closed file use `fuse_simple_background`. `flush_bg_queue` passes those on in one order, and only while
 fewer than `max_background` are active, which has 16 bits in INIT. A waiting READ leaves that count only by its reply. During an outage that reply
 can only be an error, and a READ of one page from read-ahead equals that from `fuse_read_folio`, whose error `filemap_fault` turns into `SIGBUS`.
+
+Checked against Linux's source by a second model.

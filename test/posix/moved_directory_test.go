@@ -15,6 +15,7 @@ func TestDirectoryMovedByAnotherMount(t *testing.T) {
 		testBindMountSurvivesRenamesBesideLookups,
 		testParentOfAMovedWorkingDirectory,
 		testChangeThroughTheParentOfAMovedWorkingDirectory,
+		testMovedWorkingDirectorySparesItsFormerParent,
 		testParentOfARenamedOrRemovedWorkingDirectory,
 	)
 }
@@ -90,6 +91,13 @@ func testChangeThroughTheParentOfAMovedWorkingDirectory(t *testing.T, f fixture)
 			until error=$(`+command+` 2>&1); do [[ $error = *"Stale file handle" ]]; done
 			cd "$1"; echo */output`, f.b), command)
 	}
+}
+
+func testMovedWorkingDirectorySparesItsFormerParent(t *testing.T, f fixture) {
+	require.Equal(t, "common\nold\n", runShell(t, f.a, `echo common > common`+moveWorkingDirectoryScript+`
+		cat ../../common
+		error=$(unlink ../settings 2>&1) || [[ $error = *"Stale file handle" ]]
+		cat "$1/old/settings"`, f.b))
 }
 
 func testParentOfARenamedOrRemovedWorkingDirectory(t *testing.T, f fixture) {
