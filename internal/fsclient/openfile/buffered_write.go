@@ -7,6 +7,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile/cachedpages"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -54,6 +55,8 @@ type pageRepair struct {
 	view     *View
 	pages    filedata.Range
 	outdated *outdatedBytes
+	// watch ends the wait for the eviction, which can block behind a later READ that waits for the write's own page.
+	watch *cachedpages.Watch
 }
 
 // addRepairLocked notes that the pages of target may lack the bytes missed of the running buffered write through v.
@@ -62,12 +65,20 @@ func (v *View) addRepairLocked(target *View, missed filedata.RangeSet) {
 		for _, pages := range target.pages.ListCached(toPages(next.Start, next.End)) {
 			outdated := &outdatedBytes{ranges: missed.Clip(pages.Start, pages.End), isInRepair: true}
 			target.addOutdatedBytesLocked(outdated)
-			v.cache.repairs = append(v.cache.repairs, pageRepair{target, pages, outdated})
+			watch := target.pages.StartWatch(pages)
+			v.cache.repairs = append(v.cache.repairs, pageRepair{target, pages, outdated, watch})
 		}
 	}
 }
 
-// repairPages ends a buffered write through v, by evicting the pages that may lack it.
+// finishBufferedWrite makes the running write through v visible in all views. It does not wait for the eviction of a
+// sibling's other stale pages, because a READ that has locked one of them may be waiting for the write's own page.
+func (v *View) finishBufferedWrite(ctx context.Context) {
+	v.repairPages(ctx)
+	v.file.synchronizeSelectedViews(ctx, v, func(other *View) bool { return !other.isSiblingOfEqualSize(v) })
+}
+
+// repairPages evicts the pages that may lack the running buffered write through v.
 func (v *View) repairPages(ctx context.Context) {
 	f := v.file
 	f.mu.Lock()
@@ -80,11 +91,13 @@ func (v *View) repairPages(ctx context.Context) {
 			repair.view.evictPages(ctx, repair.pages, repair.view == v)
 			f.mu.Lock()
 			defer f.mu.Unlock()
+			repair.view.pages.StopWatch(repair.watch)
 			cache := &repair.view.cache
 			cache.outdated = sliceedit.RemoveElement(slices.Clone(cache.outdated), repair.outdated)
 		})
 		select {
 		case <-done:
+		case <-repair.watch.Done():
 		case <-time.After(repairTimeout):
 		}
 	}

@@ -67,6 +67,13 @@ func (h *Handle) listSiblingsLocked() (siblings []*View) {
 	return siblings
 }
 
+// isSiblingOfEqualSize reports whether v maps the working copy of other, and the kernel needs no larger size for v.
+func (v *View) isSiblingOfEqualSize(other *View) bool {
+	return evaluate(v.file, func() bool {
+		return v.mapping.acceptsOpens && v.mapping.copy == other.mapping.copy && v.cache.grownCopy == nil
+	})
+}
+
 func (v *View) hasLockUsersLocked() bool {
 	return slices.ContainsFunc(v.handles, func(h *Handle) bool { return h.hasRequestedLock.Load() })
 }

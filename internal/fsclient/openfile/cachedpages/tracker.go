@@ -9,6 +9,7 @@ package cachedpages
 
 import (
 	"os"
+	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
@@ -33,6 +34,8 @@ type Tracker struct {
 	reread filedata.RangeSet
 	// writebacks has those since the last write.
 	writebacks []writeback
+	// watches has those that are neither done nor stopped.
+	watches []*Watch
 }
 
 type writeback struct {
@@ -49,7 +52,35 @@ func (t *Tracker) ListCached(pages filedata.Range) filedata.RangeSet {
 func (t *Tracker) HasCached(ranges filedata.RangeSet) bool { return t.cached.Overlaps(ranges) }
 
 // RecordMissing notes the arrival of a READ of pages, which shows that the kernel has none of them.
-func (t *Tracker) RecordMissing(pages filedata.Range) { t.cached.Remove(pages.Start, pages.End) }
+func (t *Tracker) RecordMissing(pages filedata.Range) {
+	t.cached.Remove(pages.Start, pages.End)
+	t.watches = slices.DeleteFunc(t.watches, func(watch *Watch) bool {
+		if watch.remaining.Remove(pages.Start, pages.End); len(watch.remaining) > 0 {
+			return false
+		}
+		close(watch.done)
+		return true
+	})
+}
+
+// Watch detects that the kernel has dropped a range of pages.
+type Watch struct {
+	remaining filedata.RangeSet
+	done      chan struct{}
+}
+
+// Done is closed once a READ of each of the pages has arrived since StartWatch.
+func (w *Watch) Done() <-chan struct{} { return w.done }
+
+// StartWatch returns a Watch of pages, which the caller must pass to StopWatch.
+func (t *Tracker) StartWatch(pages filedata.Range) *Watch {
+	watch := &Watch{remaining: filedata.RangeSet{pages}, done: make(chan struct{})}
+	t.watches = append(t.watches, watch)
+	return watch
+}
+
+// StopWatch unregisters watch, which may be done.
+func (t *Tracker) StopWatch(watch *Watch) { t.watches = sliceedit.RemoveElement(t.watches, watch) }
 
 // RecordRead must run before the mount fetches the bytes for a READ of pages.
 func (t *Tracker) RecordRead(pages filedata.Range) {

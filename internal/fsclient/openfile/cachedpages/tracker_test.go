@@ -23,6 +23,28 @@ func TestEvictionKeepsPagesThatWereReadMeanwhile(t *testing.T) {
 	require.Equal(t, filedata.RangeSet{makePages(1, 2), makePages(3, 4)}, tracker.ListCached(makePages(0, 9)))
 }
 
+func TestWatchIsDoneOnceAllItsPagesWereMissing(t *testing.T) {
+	var tracker Tracker
+	watch := tracker.StartWatch(makePages(0, 2))
+	isDone := func() bool {
+		select {
+		case <-watch.Done():
+			return true
+		default:
+			return false
+		}
+	}
+	tracker.RecordMissing(makePages(1, 3))
+	require.False(t, isDone())
+	for range 2 {
+		tracker.RecordMissing(makePages(0, 1))
+		require.True(t, isDone())
+	}
+	tracker.StopWatch(watch)
+	tracker.StopWatch(tracker.StartWatch(makePages(0, 1)))
+	require.Empty(t, tracker.watches)
+}
+
 func TestWriteCachesOnlyWholePages(t *testing.T) {
 	var tracker Tracker
 	tracker.RecordWrite(filedata.RangeSet{{Start: 1, End: makePages(0, 3).End - 1}})
