@@ -34,8 +34,13 @@ stores sends a READ, at which a clean open takes the mapped copy. That also made
 - At first a write evicted its siblings' pages up to the end of the file. With three busy siblings that deadlocked with their READ
   requests, and writes returned before they were visible. It now evicts only the cached pages that it has changed.
 - A new working copy at first counted as a continuation of every older version, so an old mapping joined it. The contract suite found that.
-- Open (sibling-eviction-timeout): on Linux 6.12, `TestOpensThatPrecedeAMapping/ConcurrentCallsOnThreeInodesSeeEarlierOnes` failed in its
-  one run, because evictions exceeded 5 s. It was not traced. Only kernels before 6.16 use `DrainPages`, so that is the first suspect.
+- Evictions exceeded 5 s in 10 of 36 runs of `TestOpensThatPrecedeAMapping/ConcurrentCallsOnThreeInodesSeeEarlierOnes`
+  (sibling-eviction-timeout). `DrainPages` was a wrong guess. A partial write keeps a page locked if it is not up to date, and the tracker
+  can still list that page, so a sibling's READ waited for its eviction. The WRITE in turn waited, without a timeout, to evict the page
+  that this READ had locked. A write now leaves a sibling's other stale pages to a goroutine, and stops waiting for a repair once a READ
+  shows that the page was dropped. A write that raises a sibling's size still synchronizes it, so by reading it can form the same cycle.
+- Open (sibling-write-delay): that test still has stalls of 1 s, in which evictions wait for page locks during a WRITE. The probable
+  cause is a repair of the page that the write has locked itself, which only `repairTimeout` ends.
 
 ## The wait for a mapping
 
