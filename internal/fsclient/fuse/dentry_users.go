@@ -49,8 +49,8 @@ func (s *mountScan) isCurrentFor(directory *kernelNode, now time.Time) bool {
 		last := event.Load()
 		return last != nil && s.startTime.Sub(*last) < maxMountDelay
 	}
-	return !mayMiss(&directory.inode.use.lastWalk) &&
-		!slices.ContainsFunc(directory.listAncestry(), func(n *kernelNode) bool { return mayMiss(&n.inode.use.lastMove) })
+	mayMissMove := func(n *kernelNode) bool { return mayMiss(&n.inode.use.lastMove) }
+	return !mayMiss(&directory.inode.use.lastWalk) && !slices.ContainsFunc(directory.listAncestry(), mayMissMove)
 }
 
 // recordWalk notes that a path walk has reached the directory n.
