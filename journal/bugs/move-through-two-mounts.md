@@ -10,7 +10,7 @@ destination, and then opens the source.
 **Fix:** A removal gives `EBUSY` in two cases, whatever the program is:
 
 - One of its arguments names the same entry through another Vulcan mount. A file must also be the last one that the thread has examined with `stat`.
-- The thread has opened the file for reading, and another client's version with the same size and first MiB has replaced it since, as in Python's `shutil.move`.
+- The thread has opened the file for reading, and another client's rewrite with the same size and first MiB has replaced it since, as in Python's `shutil.move`.
 
 **Rejected:** Refusing `O_TRUNC` while the caller has the file open through another mount. Reading a file while rewriting it is what whole versions
 allow. Recognizing `mv` by its name missed `cp --remove-destination`. Allowing the removal of the earlier argument would let `rm /A/file /B/file` succeed,

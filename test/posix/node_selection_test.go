@@ -98,6 +98,8 @@ func testLibraryMoveOntoItselfThroughTwoMounts(t *testing.T, f fixture) {
 	require.Equal(t, "saved\n", runShell(t, f.a, `
 		echo saved > file
 		if python3 -c "import shutil; shutil.move('file', '$1/file')"; then exit 1; fi
+		head -c 9M /dev/urandom | tee large > "$2/large"
+		if python3 -c "import shutil; shutil.move('large', '$1/large')" || ! cmp large "$2/large"; then exit 1; fi
 		cp "$(command -v mv)" "$2/renamed-program"
 		if "$2/renamed-program" file "$1" || cp --remove-destination file "$1"; then exit 1; fi
 		cat file; rm file`, f.b, t.TempDir()))
@@ -112,7 +114,12 @@ func testMoveBetweenTwoMountsReplacesOtherEntries(t *testing.T, f fixture) {
 
 func testRemovalsThatAreNoMovesSucceed(t *testing.T, f fixture) {
 	require.Empty(t, runShell(t, f.a, `echo saved | tee file > rewritten; python3 -c "$2" "$1/file"; ls`, f.b, `
-import os
+import os, sys
+os.unlink("file")
+open("file", "wb").write(b"a" * (2 << 20))
+open("file").read()
+with open(sys.argv[1], "r+b") as updater:
+    os.pwrite(updater.fileno(), b"b", 1 << 20)
 os.unlink("file")
 open("rewritten").read()
 assert os.system("echo saved > rewritten") == 0

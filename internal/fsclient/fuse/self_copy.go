@@ -24,7 +24,7 @@ func (fs *fileSystem) checkSelfCopy(ctx context.Context, thread threadID, at den
 		return nil
 	}
 	current := n.inode.file.GetState()
-	if current.Version.GetNumber() == original.Version.GetNumber() || n.inode.file.IsNewestSavedLocally() ||
+	if current.Version.GetLastRewrite() <= original.Version.GetNumber() || n.inode.file.IsNewestSavedLocally() ||
 		current.Version.GetSize() != original.Version.GetSize() ||
 		len(procfs.ListMountPointsByDevice(thread, "fuse."+fileSystemName)) < 2 ||
 		!fs.haveEqualPrefixes(ctx, original, current) {
