@@ -47,3 +47,6 @@ One machine ran the cluster, at a load average of 200 on 32 cores, so the times 
 | 2,000 appended lines, without and with `tail -f`, three runs | 715 and 627 ms, 628 and 814 ms, 561 and 626 ms |
 | `logrotate` with `create`, 8 rotations of 1,500 lines | No line lost |
 | `logrotate` with `copytruncate`, which loses what arrives between its last read and its truncation | 11 lines lost, and 24 on a local disk |
+
+The differential test found two faults in the first version. A truncation did not lower the kernel's size for the other appenders, and a
+hand-off took a finished append for a running one. It also found [an open one](bugs/append-offset-after-resize.md).

@@ -20,14 +20,15 @@ func (g generator) generateAppendsAndResizes() program {
 	return newProgram(setup[g.IntN(2):], func() step {
 		slot := g.IntN(spareSlot)
 		appending := call{Name: "write", Slot: g.IntN(appenderCount), Length: 1 + g.drawLength()/4}
+		// Without it, the offset that an append leaves can be outdated (append-offset-after-resize).
+		seeking := call{Name: "lseek", Slot: appending.Slot, Flags: unix.SEEK_END}
 		allocation := g.drawRangeCall(slot, "fallocate")
 		allocation.Flags = chooseOne(g, 0, unix.FALLOC_FL_KEEP_SIZE|unix.FALLOC_FL_PUNCH_HOLE)
 		return chooseOne(g,
 			newStep(appending), newStep(appending),
-			// After another open's resize, only SEEK_END or fstat corrects the offset that appends leave.
-			newStep(appending, call{Name: "lseek", Slot: appending.Slot, Flags: unix.SEEK_END},
-				appending, call{Name: "lseek", Slot: appending.Slot, Flags: unix.SEEK_CUR}),
-			newStep(appending, g.drawRead(g.IntN(appenderCount))),
+			newStep(appending, seeking, appending, call{Name: "lseek", Slot: appending.Slot, Flags: unix.SEEK_CUR}),
+			newStep(appending, seeking, g.drawRead(appending.Slot)),
+			newStep(appending, g.drawRangeCall(g.IntN(appenderCount), "pread", "sendfile-from")),
 			newStep(allocation), newStep(allocation),
 			newStep(call{Name: "ftruncate", Slot: slot, Offset: g.drawOffset()}),
 			newStep(call{Name: "ftruncate", Slot: slot, Offset: g.drawOffset()}),
