@@ -13,7 +13,7 @@ import (
 
 // newClosedHandle returns what a call has if it listed a handle just before its Close.
 func newClosedHandle() *Handle {
-	f := new(File)
+	f := &File{table: new(Table)}
 	return &Handle{file: f, view: &View{file: f}, flags: syscall.O_RDWR}
 }
 
