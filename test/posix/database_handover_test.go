@@ -29,7 +29,9 @@ var databaseLockOffsets = map[string]int64{"db-shm": 128, "lock.mdb": 0, "record
 
 // saveSharedMemoryFile saves a new version of a file of databaseLockOffsets.
 func saveSharedMemoryFile(t *testing.T, directory, name string) {
-	magic := map[string]string{"lock.mdb": "\xde\xc0\xef\xbe", "records.tdb": "TDB file\n", "records": "TDB file\n"}[name]
+	magic := map[string]string{
+		"lock.mdb": "\xde\xc0\xef\xbe", "records.tdb": "TDB file\n", "records": "TDB file\n",
+	}[name]
 	saveFile(t, directory+"/"+name, magic+strings.Repeat(".", kibibyte))
 }
 

@@ -85,7 +85,8 @@ func testDeniedLookupGivesNoReference(t *testing.T, f fixture) {
 }
 
 func testDeniedLookupHidesAnUnusedDirectory(t *testing.T, f fixture) {
-	runShell(t, f.a, `mkdir -m 700 closed; mkdir closed/child; ln -s closed/child link; ln -s closed/child/../.. parent`)
+	runShell(t, f.a,
+		`mkdir -m 700 closed; mkdir closed/child; ln -s closed/child link; ln -s closed/child/../.. parent`)
 	for name, flags := range map[string]int{"/link": os.O_WRONLY, "/parent": os.O_RDONLY} {
 		require.DirExists(t, f.a+"/closed/child")
 		require.ErrorIs(t, otherUser.open(f.a+name, flags), unix.EACCES, name)

@@ -215,7 +215,9 @@ except OSError:
 
 func TestSharedFileOfAFailedMount(t *testing.T) {
 	takeOverFile := func(t *testing.T, f fixture) {
-		waitUntil(t, "the other mount can write", func() bool { return os.WriteFile(f.b+"/file", []byte("B"), 0) == nil })
+		waitUntil(t, "the other mount can write", func() bool {
+			return os.WriteFile(f.b+"/file", []byte("B"), 0) == nil
+		})
 	}
 	for name, injectFault := range map[string]func(*testing.T, fixture){
 		"Pause": func(t *testing.T, f fixture) { runWhilePaused(t, f, 0, func() { takeOverFile(t, f) }) },
