@@ -101,8 +101,19 @@ func (m *fileModel) saveWriter(w *modelWriter) {
 		m.saved = w.data
 	} else {
 		m.saved = slices.Concat(m.saved, w.data[w.baseSize:])
+		m.moveUnsavedAppends(w)
 	}
 	m.resetWriter(w)
+}
+
+// moveUnsavedAppends makes the readers that still follow w expect its appends at their saved offsets. Package openfile
+// saves appends before a program reads them. The bytes before them must stay the same.
+func (m *fileModel) moveUnsavedAppends(w *modelWriter) {
+	for _, r := range m.readers {
+		if r.followed == w && r.view.isLive {
+			r.visible = r.visible[:w.baseSize]
+		}
+	}
 }
 
 func (m *fileModel) replaceReader(w *modelWriter) {
