@@ -3,6 +3,7 @@ package posix
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -189,9 +190,11 @@ os.close(output)
 send_line("closed")`, record))
 		appenders[len(appenders)-1].requireLine("0")
 	}
+	follower := openFile(t, shared.a+"/file", os.O_RDONLY)
 	for _, appender := range slices.Concat(appenders, appenders) {
 		runJobStep(appender)
 	}
+	require.NotZero(t, statFile(t, follower).Size)
 
 	inherited := newFixture(t, cluster)
 	parent := startSteppedProgram(t, inherited.a, `
@@ -231,6 +234,8 @@ send_line("closed")`)
 	require.Equal(t, "closed", runJobStep(appenders[0]))
 	require.Equal(t, "0 living;1 living;2 living;", loadFile(t, shared.b+"/file"))
 	require.Contains(t, loadUnpublishedRevision(t, shared), "1 killed;")
+	followed, err := io.ReadAll(follower)
+	require.ErrorIs(t, err, unix.EIO, "its size includes discarded appends, and it read %q", followed)
 	require.Equal(t, "closed", runJobStep(parent))
 	require.Equal(t, "parent;child;end", loadFile(t, inherited.b+"/file"))
 }

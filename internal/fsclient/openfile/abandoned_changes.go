@@ -151,7 +151,7 @@ func (w *workingCopy) removeAbandonedAppends(ctx context.Context) error {
 	err := w.writer.KeepAppends(context.WithoutCancel(ctx), toVersion(base), kept)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if err != nil {
+	if w.discardPreviewedAppendsLocked(); err != nil {
 		w.failure, w.preview = err, nil
 		return err
 	}
@@ -180,6 +180,7 @@ func (w *workingCopy) discardChanges(ctx context.Context) error {
 	mayDependOnChanges := func(h *Handle) bool {
 		return h.hasOwnChangesLocked() || h.view.mapping.isShared || h.isDatabaseOpenLocked() || h.sharesCopy
 	}
+	w.discardPreviewedAppendsLocked()
 	if len(users) == 0 || slices.ContainsFunc(users, mayDependOnChanges) {
 		defer f.mu.Unlock()
 		w.failure, w.preview = f.newAbandonedChangesError(), nil

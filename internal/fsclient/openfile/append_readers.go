@@ -37,10 +37,21 @@ func (f *File) revealAppends(ctx context.Context) {
 
 // getFixedSizeLocked returns the offset from which the reader of v may return unsaved appends.
 func (v *View) getFixedSizeLocked() int64 {
-	if preview := v.content.preview; preview != nil && !preview.source.status.HasPositionalChange {
+	switch preview := v.content.preview; {
+	case preview != nil && preview.discardedOffset != nil:
+		return *preview.discardedOffset
+	case preview != nil && !preview.source.status.HasPositionalChange:
 		return preview.source.status.Base.Size
+	default:
+		return math.MaxInt64
 	}
-	return math.MaxInt64
+}
+
+// discardPreviewedAppendsLocked makes the present readers of w's unsaved appends fail when they reach them.
+func (w *workingCopy) discardPreviewedAppendsLocked() {
+	if w.preview != nil && !w.status.HasPositionalChange {
+		w.preview.discardedOffset = new(w.status.Base.Size)
+	}
 }
 
 // readFixedBytes calls read, which reads the content of v and returns the end of its result. If that may include
@@ -51,8 +62,8 @@ func (v *View) readFixedBytes(ctx context.Context, read func() (end int64, _ err
 	previous, fixedSize := v.content, v.getFixedSizeLocked()
 	f.mu.Unlock()
 	end, err := read()
-	preview := evaluate(f, func() *preview { return v.content.preview })
-	if err != nil || end <= fixedSize && (preview == previous.preview || end <= previous.getSize()) {
+	current := evaluate(f, func() content { return v.content })
+	if err != nil || end <= fixedSize && (current.hasSourceOf(previous) || end <= previous.getSize()) {
 		return err
 	}
 	saveCtx, cancel := f.limitSavesAtOpen(ctx)
@@ -67,7 +78,8 @@ func (v *View) readFixedBytes(ctx context.Context, read func() (end int64, _ err
 	} else if err != nil {
 		return err
 	}
-	if preview != nil && evaluate(f, func() bool { return preview.source.failure != nil }) {
+	hasFailed := func() bool { return current.preview.source.failure != nil || current.preview.discardedOffset != nil }
+	if current.preview != nil && evaluate(f, hasFailed) {
 		return fmt.Errorf("read of inode %d: the save of its appends has failed: %w", f.number, syscall.EIO)
 	}
 	_, err = read()

@@ -25,6 +25,8 @@ type preview struct {
 	source *workingCopy
 	// savedID is the version that begins with all that the preview's readers can have read, or 0.
 	savedID uint64
+	// discardedOffset, if not nil, is where appends begin that will never be saved at their offsets.
+	discardedOffset *int64
 }
 
 func newSavedContent(state metaclient.State) content {
