@@ -73,3 +73,6 @@ This covers the remaining `ENOMEM` and `EINTR`. A revalidation has three outcome
 it fails with `ENOMEM` or `EINTR`, or `d_invalidate` runs. After a success, `step_into` crosses a mount point without a request,
 `do_o_path` returns a descriptor without one, and `filename_create` gives `EEXIST`. So for those calls no reply both keeps the mounts and
 gives the true result.
+
+A second model checked the proof against Linux 6.1 and 6.12. It holds for the calls that it names. It does not cover bind-mounted files,
+`entry_cache`, uninspected calls, timeouts of moves or the remaining detachments.

@@ -22,3 +22,5 @@ instead contradicts one of two promises.
   `fuse_flush_in` has no count of the remaining ones. A `close` that returns 0 promises a save, and every later open must see that
   version or a newer one. So the empty version exists before the command starts. Whatever makes the later save fail, such as the loss of
   the machine, can prevent a restoring commit too. `vulcan history` has the previous version.
+
+Checked against Linux's source by a second model.

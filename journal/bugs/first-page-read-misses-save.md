@@ -21,3 +21,5 @@ The first read of pages now moves to a newer version of the same size, or to a l
 taken that length before the other mount's save. A shorter version then raises `SIGBUS` in `filemap_fault`, and a longer one shows a prefix
 that is no version. An error would fail a program that has mapped the file before that save, and sends the same READ. The version of the
 open is whole, and the promise to see a save covers only later opens.
+
+A second model checked the proof against `fs/fuse` of Linux 6.12, but not against `mm`.

@@ -18,3 +18,5 @@ stored to that page, so its `close` should save. In the other the parent has, as
 In `fs/fuse/file.c` of Linux 6.12, `fuse_page_mkwrite` sends no request. `fuse_flush` calls `write_inode_now`, which writes back the
 dirty pages of all processes, and then sends FLUSH. Both runs therefore send the same WRITE and the same FLUSH. An error would likewise
 fail the `close` in every forked child of a program with a dirty mapping. No store is lost: the opener's `close` saves it.
+
+A second model checked the proof against `fs/fuse` of Linux 6.12, but not against `mm`.

@@ -45,3 +45,5 @@ The later save now gives `EIO`, unless it has overwritten the whole file (`TestM
 
 What remains is a mapping that has stored to every page, beside a write-only open. Program B above is then a rewriter, whose save must
 succeed, and by the table above program A sends the same requests. `TestMappedMerges/StoreToEveryPageIsARewrite` has A.
+
+A second model checked the proof against `fs/fuse` of Linux 6.12, but not against `mm`.

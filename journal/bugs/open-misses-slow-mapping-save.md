@@ -31,3 +31,5 @@ In `fs/fuse/file.c` of Linux 6.12, `fuse_vma_close` sends nothing if the pages a
 background. So `munmap` returns while the mount is paused, and no other machine can tell that from a mapping that is still in use. An open
 that waited or failed in the first case would do so in the second, where it must return the saved version. No `close` or `fsync` has
 confirmed the stores, and they are saved when the mount resumes.
+
+A second model checked the proof against `fs/fuse` of Linux 6.12, but not against `mm`.

@@ -29,3 +29,5 @@ This concerns an unmarked directory, and a mount that does not identify the prog
 4. If they do not, the mount must replace the reader's pages. That is possible only if each plain reader of any file that may be an LMDB
    database has its own inode, so that a machine's jobs no longer share the page cache of a reference file. And with `MDB_WRITEMAP` and
    `MDB_NOSYNC` neither the commit nor the read transaction makes a system call, so no request marks the time for it.
+
+A second model found that this proves impossibility only for `MDB_WRITEMAP` with `MDB_NOSYNC`. Otherwise it shows a cost.

@@ -34,3 +34,5 @@ That later reader's private mappings, and on some kernels its `sendfile`, still 
 no LOOKUP, so it has the writer's inode. `fuse_file_mmap` permits `MAP_PRIVATE` whatever OPEN has replied, and `filemap_fault` and
 `filemap_splice_read` send no request for a cached page. The only call that could fail is the open, which is the same for a program that
 only calls `read`.
+
+A second model checked the proof against `fs/fuse` of Linux 6.12, but not against `mm`.
