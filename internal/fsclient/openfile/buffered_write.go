@@ -121,7 +121,13 @@ func (v *View) evictPages(ctx context.Context, pages filedata.Range, usesInodeLo
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	cached := v.pages.ListCached(pages)
 	finish(hadInodeLock)
+	// Before Linux 6.16, an earlier writeback can outlast the eviction, so a sibling must still call releasePages.
+	sharesCopy := func(other *View) bool { return other != v && other.mapping.copy == v.mapping.copy }
+	if v.mapping.isShared && slices.ContainsFunc(f.views, sharesCopy) && f.isUnmapAsynchronous() {
+		v.pages.KeepCached(cached)
+	}
 }
 
 // startTask runs task in the background.

@@ -90,6 +90,13 @@ func (t *Tracker) RecordRead(pages filedata.Range) {
 	}
 }
 
+// KeepCached makes evicted pages count as cached, because their writeback may still be in flight.
+func (t *Tracker) KeepCached(ranges filedata.RangeSet) {
+	for _, pages := range ranges {
+		addBounded(&t.cached, pages)
+	}
+}
+
 func (t *Tracker) addCached(pages filedata.Range) {
 	addBounded(&t.cached, pages)
 	for _, evicted := range t.evictions {
