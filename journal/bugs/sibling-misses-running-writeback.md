@@ -2,7 +2,8 @@
 
 - **Found by** `TestOpensThatPrecedeAMapping/ConcurrentCallsOnThreeInodesSeeEarlierOnes`, in 1 of 11 runs in guests, on Linux 6.12.
 - **Symptom.** Directly after an `msync`, workers read counters that were one store old.
-- **Cause, by reading.** Before Linux 6.16, an eviction does not wait for a writeback that `msync` has begun. `releasePages` waits for it,
+- **Suspected cause.** Before Linux 6.16, an eviction does not wait for a writeback that `msync` has begun. `releasePages` waits for it,
   but other evictions also marked the page as uncached, so a sibling's READ skipped that wait.
-- **Fix.** On those kernels, only `releasePages` marks the mapped pages of a sibling as uncached.
-- **Evidence.** 30 of 30 runs passed afterwards, half on 6.1. That does not exclude a second cause: no test forces the interleaving.
+- **Insufficient fix.** On those kernels, only `releasePages` marks the mapped pages of a sibling as uncached.
+- **Still open.** The case then passed 30 of 30 runs alone, but failed again on 6.12 as part of its whole test. Both failures came from
+  the whole test, so reproduce it that way. `test/kernel-tests.txt` omits the case until it is fixed.
