@@ -13,10 +13,12 @@ const (
 	Format3 Format = 3
 	// Format4 is the format of release 0.5.0.
 	Format4 Format = 4
-	// Format5 is the format of release 0.6.0.
+	// Format5 is the format of the early builds of 0.6.0.
 	Format5 Format = 5
+	// Format6 is the format of release 0.6.0.
+	Format6 Format = 6
 	// NewestFormat is the highest format that this build supports.
-	NewestFormat = Format5
+	NewestFormat = Format6
 )
 
 // DecodeFormat converts a protobuf field that is absent in Format1.
