@@ -31,6 +31,11 @@ order if the file remembers the size that they produce together.
 | Save when a reader asks for the size | Not built. `sendfile` and `splice` never ask |
 | Give readers only the size, and save at the first READ | Chosen. Another mount's append can only raise that size, and nobody has seen the bytes that it displaces |
 
+**A gateway's readers follow the same rule.** They share the appenders' working copy, and could read an append between its write and its save.
+
+**A save that would undo its mount's resize fails,** unless its own truncation is later. Applying the resize instead would publish a rewrite
+with holes or padding, which is no whole version.
+
 **A log may have bursts.** Text that is appended is saved every 30 s, whatever its size. Without `O_APPEND`, the limit of 1 MiB now applies to
 the growth in one interval, so a bulk output keeps blocks that do not depend on timing.
 

@@ -46,7 +46,8 @@ The client no longer undoes a local merge when another client's save overtakes i
   another mount replaced the file, which the matrix of whole versions does. After a conflict the client now compares its changes with its base.
   At first it then moved to the newest version, so a rewriter that called `fsync` after an unchanged header mixed two versions. It also dropped a
   write that restored the old bytes after the other save. Now it stays on its base, and its last write must precede the file's `ctime`.
-  A write between two missed saves still passes that check.
+  A write between two missed saves passed that check, as did one between a save and a `chmod`. So the writer must have missed exactly one
+  version, and also precede its `mtime`. History has the exact times, but may have dropped them.
 - **An error is not always seen.** The assumption was that `EIO` from `close` makes a job fail. Open MPI drops it.
 
 ## Results

@@ -11,3 +11,4 @@
 - **Remains:** a client without a lease whose report is lost or arrives after the commit, or that omits it: because its own calls took 200 ms, or because the shard is busy and the file is empty.
 - **Not impossible, but too costly:** without a lease or a report, the leader receives the same requests whether or not such a reader exists. An index needs the time of the write in one case, and `make` that of the commit in the other. The cure is a call to the leader before each such read, which is the load that a busy shard sheds.
 - **Test:** `TestEveryReaderOfThePreviousVersionAdvancesTheMtime`, `TestReaderWithoutALeaseAdvancesTheMtime`, `TestReportedReadDropsTentativeMtimeWithoutLeases`, `TestIndexIsNewerThanItsDataFileWithoutLeases`, `TestTentativeMtimeIsDroppedAfterABusyHint`, `TestRemovedHolderCountsAsReaderUntilItsRemoval`, and `TestReadWithoutLeaseDropsTentativeMtime`.
+- **Known-failure test:** `TestPromptSaveOfAnEmptyFileIgnoresUnreportedReaders`.

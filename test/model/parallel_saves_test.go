@@ -62,10 +62,10 @@ func (h *handle) isOnlyExtension() bool {
 	return !h.unsaved.hasTruncation && len(h.listChangedRanges()) == 0
 }
 
-// isRedundant reports whether the unsaved changes only repeat the base, and precede the newest version.
+// isRedundant reports whether the unsaved changes only repeat the base, and precede the only missed save.
 func (h *handle) isRedundant() bool {
 	return h.unsaved.keptSize == h.unsaved.baseSize && slices.Equal(h.contents, h.unsaved.base) &&
-		h.unsaved.saveCountAtLastEdit < len(h.node.saves)
+		h.unsaved.saveCountAtLastEdit < len(h.node.saves) && len(h.node.saves) == h.unsaved.saveCount+1
 }
 
 func (h *handle) hasMissedOnly(isAccepted func(save) bool) bool {

@@ -363,8 +363,8 @@ func testTruncationDoesNotPadAnotherRewrite(t *testing.T, f fixture) {
 	writer := openFile(t, a, os.O_WRONLY|os.O_TRUNC)
 	writeString(t, writer, "new")
 	require.NoError(t, os.Truncate(a, 8))
-	require.NoError(t, writer.Close())
-	require.Equal(t, "new", loadFile(t, b))
+	require.ErrorIs(t, writer.Close(), unix.EIO)
+	require.Equal(t, "01234567", loadFile(t, b))
 }
 
 func testAllocationAfterAnotherTruncationStands(t *testing.T, f fixture) {

@@ -66,6 +66,15 @@ func (v *View) readFixedBytes(ctx context.Context, read func() (end int64, _ err
 	if err != nil || end <= fixedSize && (current.hasSourceOf(previous) || end <= previous.getSize()) {
 		return err
 	}
+	return f.saveAppendsAndRead(ctx, read, func() bool {
+		preview := current.preview
+		return preview != nil && (preview.source.failure != nil || preview.discardedOffset != nil)
+	})
+}
+
+// saveAppendsAndRead saves the mount's appends, and then calls read while no append can begin. hasFailedLocked reports
+// whether the appends that read would return are lost.
+func (f *File) saveAppendsAndRead(ctx context.Context, read func() (int64, error), hasFailedLocked func() bool) error {
 	saveCtx, cancel := f.limitSavesAtOpen(ctx)
 	defer cancel()
 	if f.appendMu.lock(saveCtx) == nil {
@@ -78,22 +87,60 @@ func (v *View) readFixedBytes(ctx context.Context, read func() (end int64, _ err
 	} else if err != nil {
 		return err
 	}
-	hasFailed := func() bool { return current.preview.source.failure != nil || current.preview.discardedOffset != nil }
-	if current.preview != nil && evaluate(f, hasFailed) {
+	if evaluate(f, hasFailedLocked) {
 		return fmt.Errorf("read of inode %d: the save of its appends has failed: %w", f.number, syscall.EIO)
 	}
-	_, err = read()
+	_, err := read()
 	return err
+}
+
+// isGatewayReader reports whether h is read-only, but has the working copy of a gateway's appenders.
+func (h *Handle) isGatewayReader() bool { return h.file.table.isGateway && h.isSharedReader() }
+
+// getFixedCopySizeLocked returns the offset from which the working copy of h may have unsaved appends, now or later.
+func (h *Handle) getFixedCopySizeLocked() int64 {
+	switch w := h.copy; {
+	case w == nil:
+		return 0
+	case w.status.HasPositionalChange:
+		return w.status.Size
+	default:
+		return w.status.Base.Size
+	}
+}
+
+// readFixedCopyBytes is readFixedBytes for a gateway's reader.
+func (h *Handle) readFixedCopyBytes(ctx context.Context, read func() (end int64, _ error)) error {
+	fixedSize := evaluate(h.file, h.getFixedCopySizeLocked)
+	if end, err := read(); err != nil || end <= fixedSize {
+		return err
+	}
+	return h.file.saveAppendsAndRead(ctx, read, func() bool { return h.copy != nil && h.copy.failure != nil })
+}
+
+// limitCopyLength shortens a CopyRange from offset of h, so that it omits unsaved appends that h must not see.
+func (h *Handle) limitCopyLength(offset, length int64) (int64, error) {
+	if !h.isGatewayReader() {
+		return length, nil
+	}
+	fixedBytes := max(0, evaluate(h.file, h.getFixedCopySizeLocked)-offset)
+	if fixedBytes < length && offset+fixedBytes < h.GetSize() {
+		return 0, syscall.EOPNOTSUPP // The kernel then copies through the page cache.
+	}
+	return min(length, fixedBytes), nil
 }
 
 // borrowFixedBytes is readFixedBytes for a read at offset through h. A writable handle reads its own appends unsaved.
 func (h *Handle) borrowFixedBytes(
 	ctx context.Context, offset int64, borrow func() (filedata.BorrowedBytes, error),
 ) (borrowed filedata.BorrowedBytes, _ error) {
-	if !h.isReader {
+	readFixedBytes := h.view.readFixedBytes
+	if h.isGatewayReader() {
+		readFixedBytes = h.readFixedCopyBytes
+	} else if !h.isReader {
 		return borrow()
 	}
-	err := h.view.readFixedBytes(ctx, func() (_ int64, err error) {
+	err := readFixedBytes(ctx, func() (_ int64, err error) {
 		borrowed.Release()
 		borrowed, err = borrow()
 		return offset + int64(len(borrowed.Data)), err

@@ -2,12 +2,50 @@ package openfile
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"syscall"
 )
 
 // A resize is a truncation, an allocation or a hole punch. It may begin a rewrite, so another open's resize does not
 // save it. Resizes only zero bytes and set the size, so they merge in any order if each save takes the size that
 // their calls have produced together.
+
+// savedResize is a version that resizes have produced, with the value of File.editSequence after the last of them.
+type savedResize struct {
+	id, sequence uint64
+}
+
+// checkDroppedResize fails w if its save would undo a resize that its mount has saved after the version baseID, and
+// that no later truncation of w supersedes. It follows the merges. The caller holds w.mu and File.saveMu.
+func (w *workingCopy) checkDroppedResize(baseID uint64) error {
+	f := w.file
+	isDropped := evaluate(f, func() bool {
+		resize, newest := f.order.lastResize, toVersion(f.newest)
+		isLater := func(truncation sequencedOffset) bool { return truncation.sequence > resize.sequence }
+		if f.table.cache == nil || resize.id != newest.ID || resize.id <= baseID ||
+			slices.ContainsFunc(w.footprint.truncations, isLater) {
+			return false
+		}
+		if w.status.Base.ID == newest.ID {
+			return w.edits.hasWrite && w.status.Size < newest.Size
+		}
+		// After another client's save, the shard merges or refuses the changes of all writers but rewriters.
+		_, decision := f.saves.findForeignRanges(new(footprint), baseID, newest.ID)
+		hasMissedOtherClient := decision == replaceMissedSaves
+		return !hasMissedOtherClient || len(w.footprint.truncations) > 0 && w.footprint.truncations[0].offset == 0
+	})
+	if !isDropped || w.findCoveringLocks() != nil { // The shard merges locked ranges.
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	w.failure, w.preview = fmt.Errorf("the save of inode %d would undo a change of its size by another writer on this "+
+		"mount; close the file before others resize it, or write it with O_APPEND: %w", f.number, syscall.EIO), nil
+	f.table.logger.Error("changes to a file cannot be saved",
+		"inode", f.number, "name", f.getEntry().name, "error", w.failure)
+	return w.failure
+}
 
 func (w *workingCopy) hasOnlyResizesLocked() bool {
 	return w.status.Dirty && w.isUsableLocked() && !w.edits.hasWrite && !w.edits.hasAppend
@@ -34,6 +72,7 @@ func (f *File) hasOtherResizesLocked(w *workingCopy) bool {
 
 // recordResizeLocked updates orderState.resizedSize after the successful resize c. It precedes recordEditLocked.
 func (w *workingCopy) recordResizeLocked(c change) {
+	w.edits.resizeSequence = w.file.editSequence.Load()
 	switch f := w.file; {
 	case c.isTruncation:
 		if f.order.resizedSize = c.offset; c.offset <= w.status.Base.Size {

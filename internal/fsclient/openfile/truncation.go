@@ -38,8 +38,8 @@ func (f *File) commitTruncation(
 		return 0, truncated, err
 	}
 	defer f.saveMu.unlock()
-	truncation := new(footprint)
-	truncation.addTruncation(size, f.editSequence.Add(1))
+	truncation, sequence := new(footprint), f.editSequence.Add(1)
+	truncation.addTruncation(size, sequence)
 	result, err := f.table.client.Meta.Truncate(ctx, caller, f.number, uint64(size))
 	if err != nil {
 		f.mu.Lock()
@@ -52,7 +52,7 @@ func (f *File) commitTruncation(
 		defer f.mu.Unlock()
 		f.observeLocked(state)
 		f.order.appendsAndResizes.addVersion(state.Version.GetNumber(), parentID)
-		f.order.resizedSize = size
+		f.order.resizedSize, f.order.lastResize = size, savedResize{state.Version.GetNumber(), sequence}
 		f.recordLocalSaveLocked(state.Version.GetNumber(), parentID, changes)
 	}
 	truncated = result.ToState()
