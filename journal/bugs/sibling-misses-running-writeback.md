@@ -7,3 +7,10 @@
 - **Insufficient fix.** On those kernels, only `releasePages` marks the mapped pages of a sibling as uncached.
 - **Still open.** The case then passed 30 of 30 runs alone, but then failed on 6.12 with an untraced `EIO`. Both failures came from
   the whole test, so reproduce it that way. `test/kernel-tests.txt` omits the case until it is fixed.
+- **The `EIO` is the timeout of `acquirePages`.** It occurred in 1 of 32 runs of the whole test on 6.12, and no run missed a store. Two READ
+  requests timed out within 3 ms of each other on the same page. That suggests a cycle of waits, which has not been traced.
+- **Gaps found by reading, without a reproduction.**
+  - `acquirePages` waits for a whole `releasePages`, even after a READ of that sibling has shown that the page is gone. The child of
+    `DrainPages` then waits for the page lock of that READ. A `cachedpages.Watch` could end the wait, as it does in `repairPages`:
+    `fuse_do_readpage` and `fuse_readahead` wait for a page's writeback before they send a READ.
+  - `DrainPages` only logs a failure of its child, and `releasePages` then marks the pages as uncached. That must be an error.
