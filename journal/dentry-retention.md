@@ -76,3 +76,8 @@ gives the true result.
 
 A second model checked the proof against Linux 6.1 and 6.12. It holds for the calls that it names. It does not cover bind-mounted files,
 `entry_cache`, uninspected calls, timeouts of moves or the remaining detachments.
+
+## Later change
+
+Scans of the mounts are no longer reused: a mount through a descriptor sends no LOOKUP, so a reused scan missed it, and a rename
+detached it (`MountThroughAnOldDescriptorSurvivesARename`). A mount between the scan and `d_invalidate` is still detached.

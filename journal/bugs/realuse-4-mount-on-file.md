@@ -28,3 +28,7 @@ So the mount can only detach the cover or refuse the open. It detaches, because 
 block a file for the whole machine. The proof does not cover a file without other opens.
 
 Checked against Linux's source by a second model.
+
+## Later change
+
+The lookup now gives `ENOMEM` and logs the file, and the test expects that. A blocked file is visible, and a misdirected write is not.

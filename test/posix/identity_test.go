@@ -78,9 +78,15 @@ func testMountOnAFileSurvivesOpensFromAnotherNamespace(t *testing.T, f fixture) 
 }
 
 func testMountOnAFileAfterASaveFromAnotherNamespace(t *testing.T, f fixture) {
-	content := readCoveredFileInContainer(t, f, func(path string) { saveFile(t, path, "rewritten") })
-	require.Contains(t, []string{"custom", "rewritten"}, content)
-	knownbug.ExpectFailure(t, "realuse-4", content != "custom", "a writer outside the container detaches the mount")
+	require.Equal(t, "custom", readCoveredFileInContainer(t, f, func(path string) {
+		require.ErrorIs(t, os.WriteFile(path, []byte("refused"), 0o644), unix.ENOMEM)
+		require.Equal(t, "default", loadFile(t, path))
+		openFile(t, path, unix.O_RDONLY)
+		saveFile(t, f.b+"/image", "rewritten")
+		_, err := os.ReadFile(path)
+		require.ErrorIs(t, err, unix.ENOMEM)
+	}))
+	require.Equal(t, "rewritten", loadFile(t, f.a+"/image"))
 }
 
 // readCoveredFileInContainer mounts a file on another in a new mount namespace, calls useOutside with the

@@ -13,6 +13,7 @@ func TestDirectoryMovedByAnotherMount(t *testing.T) {
 		testBindMountBelowARemotelyRenamedDirectory,
 		testBindMountsBelowExchangedDirectories,
 		testBindMountSurvivesRenamesBesideLookups,
+		testMountThroughAnOldDescriptorSurvivesARename,
 		testParentOfAMovedWorkingDirectory,
 		testChangeThroughTheParentOfAMovedWorkingDirectory,
 		testMovedWorkingDirectorySparesItsFormerParent,
@@ -57,6 +58,19 @@ with concurrent.futures.ThreadPoolExecutor(8) as pool:
         paths = [f"{sys.argv[1]}/{index + offset}/target/marker" for offset in [0, 0, 0, 1] * 4]
         results = list(pool.map(os.path.exists, paths))
         assert results == [False, False, False, True] * 4, (index, results)`)
+}
+
+// A mount through a descriptor sends no request, so no earlier scan of the mount tables can replace a new one.
+func testMountThroughAnOldDescriptorSurvivesARename(t *testing.T, f fixture) {
+	runInMountNamespace(t, t.TempDir(), `
+		touch marker; mkdir -p "$1/old/target" "$1/unused"; exec 3< "$1/old/target"
+		sleep 3 # The age of the last LOOKUP is the input of this test.
+		mv "$2/unused" "$2/renamed"; test ! -e "$1/unused"
+		python3 -c "$3"
+		mv "$2/old" "$2/new"; test ! -e "$1/old"; test -e "$1/new/target/marker"`, f.a, f.b, `
+import ctypes
+MS_BIND = 4096
+assert ctypes.CDLL(None).mount(b".", b"/proc/self/fd/3", None, MS_BIND, None) == 0`)
 }
 
 // moveWorkingDirectoryScript moves the shell's working directory from old to new through the mount $1.

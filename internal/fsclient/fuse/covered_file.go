@@ -78,21 +78,30 @@ func (fs *fileSystem) recordDentry(n *kernelNode, at dentryKey, mounter *procfs.
 // must return the node of dentry all the same.
 //
 // A caller whose namespace covers every path of the file does not use it. Any other caller may, so it
-// gets the node only if that cannot show it an old version, or show its writes to a reader.
+// gets the node only if that cannot show it an old version, or show its writes to a reader. Otherwise it gets
+// ENOMEM, because a more specific error would detach the mount too.
 func (fs *fileSystem) mustKeepNode(
 	dentry fileDentry, thread threadID, call systemcall.Call, kind openfile.ViewKind,
-) bool {
+) (bool, error) {
 	device, err := readDeviceNumber(fs.options.Path)
 	if err != nil {
-		return false // The mount is detached.
+		return false, nil // The mount is detached.
 	}
 	path := dentry.getPath()
 	hasMount := func(namespace procfs.MountNamespace) bool {
 		return namespace.FindCoverage(device, path, call.ReadWalkStart) != procfs.NotCovered
 	}
+	coverage := procfs.ReadMountNamespace(thread).FindCoverage(device, path, call.ReadWalkStart)
+	if coverage == procfs.NotCovered && !slices.ContainsFunc(dentry.namespaces, hasMount) {
+		return false, nil
+	}
 	isReadOnly := kind == openfile.SharedView || kind == openfile.AnchorView
-	return procfs.ReadMountNamespace(thread).FindCoverage(device, path, call.ReadWalkStart) == procfs.FullyCovered ||
-		isReadOnly && dentry.node.view.CanServeNewReader() && slices.ContainsFunc(dentry.namespaces, hasMount)
+	if coverage == procfs.FullyCovered || isReadOnly && dentry.node.view.CanServeNewReader() {
+		return true, nil
+	}
+	fs.options.Logger.Warn("a lookup fails with ENOMEM, because a writer or a new version would detach the mount on "+
+		"this file; unmount that, or use another Vulcan mount", "path", path, "pid", thread)
+	return false, unix.ENOMEM
 }
 
 // replyWithCoveredNode gives the kernel another reference to the node of dentry, unless the kernel has

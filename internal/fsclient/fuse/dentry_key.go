@@ -1,8 +1,6 @@
 package fuse
 
 import (
-	"time"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -48,12 +46,8 @@ func (fs *fileSystem) selectDirectoryNode(i *inode, at dentryKey) *kernelNode {
 
 // setDentryKey records where the kernel has the directory n. The caller holds inode.mu.
 func (fs *fileSystem) setDentryKey(n *kernelNode, at dentryKey) {
-	if n.dentryKey.Swap(&at) != nil {
-		n.inode.use.lastMove.Store(new(time.Now()))
-		n.recordWalk(time.Now())
-		if n.inode.use.mayBeEntered.Load() {
-			n.recordEntering()
-		}
+	if n.dentryKey.Swap(&at) != nil && n.inode.use.mayBeEntered.Load() {
+		n.recordEntering()
 	}
 	at.parent.hasSubdirectory.Store(true)
 	fs.directoryNodes.replace(at, n)

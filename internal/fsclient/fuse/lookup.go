@@ -106,9 +106,6 @@ func (fs *fileSystem) lookUpName(
 	if state.IsDirectory() {
 		fs.recordDescent(ctx, n, depth+1)
 		fs.clearDeferredError(deferredErrorKey{ctx.thread, n.id})
-		n.recordWalk(time.Now())
-	} else {
-		at.parent.recordWalk(time.Now())
 	}
 	return fuse.OK
 }
@@ -145,10 +142,11 @@ func (fs *fileSystem) replyWithEntry(
 		if view, kind, err = fs.selectViewForCall(ctx, thread, call, tracked, at, state, dentry.node); err != nil {
 			return err
 		}
-		if dentry.node != nil && dentry.node.view != view && fs.mustKeepNode(dentry, thread, call, kind) {
-			if fs.replyWithCoveredNode(dentry, thread, out) {
+		if dentry.node != nil && dentry.node.view != view {
+			mustKeep, err := fs.mustKeepNode(dentry, thread, call, kind)
+			if err != nil || mustKeep && fs.replyWithCoveredNode(dentry, thread, out) {
 				view.Release()
-				return nil
+				return err
 			}
 		}
 	}
