@@ -79,7 +79,7 @@ func formatUserKey(key []byte) string {
 
 func (c *Client) listNodeAddresses() []string {
 	var addresses []string
-	clusterMap := c.core.Control.Map().Record()
+	clusterMap := c.core.Control.GetMap().Record()
 	for _, node := range clusterMap.GetMetadata().GetNodes() {
 		if node.State != controlpb.NodeState_NODE_STATE_REMOVED {
 			addresses = append(addresses, node.Address)

@@ -58,7 +58,7 @@ func (c *Client) Inspect(ctx context.Context, path string) (*Layout, error) {
 	if err != nil {
 		return nil, wrapPathError("inspect", path, err)
 	}
-	info, clusterMap := newFileInfo(path, state.Attributes), c.core.Control.Map()
+	info, clusterMap := newFileInfo(path, state.Attributes), c.core.Control.GetMap()
 	shard := clusterMap.GetShard(ids.Inode(state.Attributes.Inode).Slot())
 	layout := &Layout{
 		Attributes:       *info.Sys().(*Attributes),
@@ -93,7 +93,7 @@ type replicaLocator struct {
 func (l *replicaLocator) locateExtents(ctx context.Context, page []*namespacepb.Extent) ([]Extent, error) {
 	extents := make([]Extent, len(page))
 	indexesByNode := make(map[*placement.Node][]int)
-	clusterMap := l.client.core.Control.Map()
+	clusterMap := l.client.core.Control.GetMap()
 	for index, extent := range page {
 		extents[index] = Extent{
 			Offset:      int64(extent.Offset),

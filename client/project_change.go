@@ -106,7 +106,7 @@ func (p *projectChange) isChangeOfLimit(ctx context.Context, update QuotaUpdate)
 			return unfinished.KeepsSharedFiles, nil
 		}
 	}
-	usage, err := leaderclient.Call(ctx, p.client.core.Control.Router(), shard, namespacepb.GetUsage,
+	usage, err := leaderclient.Call(ctx, p.client.core.Control.GetRouter(), shard, namespacepb.GetUsage,
 		&namespacepb.GetUsageRequest{Group: uint32(shard), Project: uint64(p.root)})
 	if err != nil {
 		return false, err
@@ -219,7 +219,7 @@ func (p *projectChange) assignTree(ctx context.Context, node treeNode, project u
 // under its previous project. A listing omits them until they are decided.
 func (p *projectChange) waitForStagedEntries(ctx context.Context, directory *namespacepb.Attributes) error {
 	for _, inode := range append([]uint64{directory.Inode}, directory.Partitions...) {
-		if _, err := p.listChanges(ctx, p.client.core.Control.Map().GetShard(ids.Inode(inode).Slot())); err != nil {
+		if _, err := p.listChanges(ctx, p.client.core.Control.GetMap().GetShard(ids.Inode(inode).Slot())); err != nil {
 			return err
 		}
 	}
@@ -229,7 +229,7 @@ func (p *projectChange) waitForStagedEntries(ctx context.Context, directory *nam
 // listChanges returns the changes that shard stores, after it has decided its staged mutations.
 func (p *projectChange) listChanges(ctx context.Context, shard ids.GroupID) ([]*namespacepb.ProjectChange, error) {
 	request := &namespacepb.ListMovesRequest{Group: uint32(shard), Root: uint64(p.root), FirstInode: math.MaxUint64}
-	response, err := leaderclient.Call(ctx, p.client.core.Control.Router(), shard, namespacepb.ListMoves, request)
+	response, err := leaderclient.Call(ctx, p.client.core.Control.GetRouter(), shard, namespacepb.ListMoves, request)
 	return response.GetChanges(), err
 }
 
@@ -323,9 +323,9 @@ func (p *projectChange) listLatestMoves(ctx context.Context) (map[uint64]*namesp
 // visitMoves visits the moves of all shards. Those of one inode on one shard come newest first.
 func (p *projectChange) visitMoves(ctx context.Context, visit func(*namespacepb.Move)) error {
 	control := p.client.core.Control
-	for _, shard := range control.Map().GetShards() {
+	for _, shard := range control.GetMap().GetShards() {
 		for request := (&namespacepb.ListMovesRequest{Group: uint32(shard), Root: uint64(p.root)}); ; {
-			response, err := leaderclient.Call(ctx, control.Router(), shard, namespacepb.ListMoves, request)
+			response, err := leaderclient.Call(ctx, control.GetRouter(), shard, namespacepb.ListMoves, request)
 			if err != nil {
 				return err
 			}

@@ -13,7 +13,7 @@ import (
 // remains in it if all its links are outside the tree. Unless it has one in the enclosing project, it is then in none.
 func (p *projectChange) releaseRemainingInodes(ctx context.Context) error {
 	var files []ids.Inode
-	for _, shard := range p.client.core.Control.Map().GetShards() {
+	for _, shard := range p.client.core.Control.GetMap().GetShards() {
 		err := p.scanRemainingInodes(ctx, shard, func(attributes *namespacepb.Attributes) error {
 			if attributes.IsDirectory() {
 				move := &namespacepb.Move{Inode: attributes.Inode}
@@ -72,7 +72,7 @@ func (p *projectChange) searchEnclosingProject(ctx context.Context) error {
 func (p *projectChange) scanRemainingInodes(
 	ctx context.Context, shard ids.GroupID, visit func(*namespacepb.Attributes) error,
 ) error {
-	router := p.client.core.Control.Router()
+	router := p.client.core.Control.GetRouter()
 	usage, err := leaderclient.Call(ctx, router, shard, namespacepb.GetUsage,
 		&namespacepb.GetUsageRequest{Group: uint32(shard), Project: p.oldProject})
 	if err != nil || len(usage.Quotas) == 0 || usage.Quotas[0].LocalUsage.GetInodes() == 0 {

@@ -123,20 +123,20 @@ func (c *Client) storeLimit(ctx context.Context, project ids.Inode, update Quota
 func (c *Client) sendQuota(ctx context.Context, shard ids.GroupID, request *namespacepb.SetQuotaRequest) error {
 	request = request.CloneVT()
 	request.Group = uint32(shard)
-	_, err := leaderclient.Call(ctx, c.core.Control.Router(), shard, namespacepb.SetQuota, request)
+	_, err := leaderclient.Call(ctx, c.core.Control.GetRouter(), shard, namespacepb.SetQuota, request)
 	return err
 }
 
 // getRootShard returns the shard whose limits are authoritative.
 func (c *Client) getRootShard() ids.GroupID {
-	return c.core.Control.Map().GetShard(ids.RootInode.Slot())
+	return c.core.Control.GetMap().GetShard(ids.RootInode.Slot())
 }
 
 // ListQuotas returns every project, sorted by path.
 func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 	usages, limits := make(map[uint64]QuotaAmount), make(map[uint64]QuotaAmount)
-	for _, shard := range c.core.Control.Map().GetShards() {
-		response, err := leaderclient.Call(ctx, c.core.Control.Router(), shard, namespacepb.GetUsage,
+	for _, shard := range c.core.Control.GetMap().GetShards() {
+		response, err := leaderclient.Call(ctx, c.core.Control.GetRouter(), shard, namespacepb.GetUsage,
 			&namespacepb.GetUsageRequest{Group: uint32(shard)})
 		if err != nil {
 			return nil, convertError(err)

@@ -317,7 +317,7 @@ func (t *treeRestore) restoreQuotas(ctx context.Context) {
 func (t *treeRestore) restoreQuota(ctx context.Context, project uint64, path string) error {
 	shard := t.client.getRootShard()
 	request := &namespacepb.GetUsageRequest{Group: uint32(shard), Project: project}
-	usage, err := leaderclient.Call(ctx, t.client.core.Control.Router(), shard, namespacepb.GetUsage, request)
+	usage, err := leaderclient.Call(ctx, t.client.core.Control.GetRouter(), shard, namespacepb.GetUsage, request)
 	if err != nil {
 		return err
 	}

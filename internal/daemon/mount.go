@@ -74,7 +74,7 @@ func RunMount(ctx context.Context, file *config.File, isPathImmutable bool) erro
 		connectCtx, stopConnecting := context.WithCancel(ctx)
 		defer stopConnecting()
 		go preconnect.MaintainConnections(connectCtx, p.endpoint.Pool, func() []*placement.Node {
-			return client.Control.Map().GetStorageNodes()
+			return client.Control.GetMap().GetStorageNodes()
 		})
 		watchContext, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
 		defer stopWatching()

@@ -112,9 +112,9 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		Control: control, Session: session, Clock: options.Endpoint.Clock, Logger: options.Logger,
 		Timeout: options.Timeout,
 	}
-	getShard := func(slot ids.Slot) ids.GroupID { return control.Map().GetShard(slot) }
+	getShard := func(slot ids.Slot) ids.GroupID { return control.GetMap().GetShard(slot) }
 	client.Meta = metaclient.New(metaclient.Options{
-		Router:         control.Router(),
+		Router:         control.GetRouter(),
 		GetShard:       getShard,
 		Session:        session,
 		Clock:          client.Clock,
@@ -139,7 +139,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 
 func (c *Client) reportAccesses(ctx context.Context, request *namespacepb.ReportAccessesRequest) error {
 	shard := ids.GroupID(request.Group)
-	_, err := leaderclient.Call(ctx, c.Control.Router(), shard, namespacepb.ReportAccesses, request)
+	_, err := leaderclient.Call(ctx, c.Control.GetRouter(), shard, namespacepb.ReportAccesses, request)
 	return err
 }
 

@@ -75,7 +75,7 @@ func (c *Client) CountProjectInodes(ctx context.Context, project uint64) (int64,
 	var inodeCount atomic.Int64
 	err := c.Control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		request := &namespacepb.GetUsageRequest{Group: uint32(shard), Project: project}
-		response, err := leaderclient.Call(ctx, c.Control.Router(), shard, namespacepb.GetUsage, request)
+		response, err := leaderclient.Call(ctx, c.Control.GetRouter(), shard, namespacepb.GetUsage, request)
 		for _, quota := range response.GetQuotas() {
 			inodeCount.Add(quota.LocalUsage.GetInodes())
 		}

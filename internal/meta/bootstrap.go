@@ -20,7 +20,7 @@ func (n *Node) allowBootstrap(
 	ctx context.Context, request *controlpb.AllowBootstrapRequest,
 ) (*controlpb.AllowBootstrapResponse, error) {
 	response := new(controlpb.AllowBootstrapResponse)
-	if n.host.GetNodeID() != 0 || n.client.Map() != nil {
+	if n.host.GetNodeID() != 0 || n.client.GetMap() != nil {
 		return response, nil
 	}
 	n.options.Logger.Info("a restore has allowed this node to bootstrap a cluster", "caller", rpc.GetPeer(ctx).Name)

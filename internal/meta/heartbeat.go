@@ -80,7 +80,7 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		return err
 	}
 	// The last record at this address is the one that has accepted the heartbeat, even if it is removed by now.
-	for _, node := range slices.Backward(n.client.Map().Record().GetMetadata().GetNodes()) {
+	for _, node := range slices.Backward(n.client.GetMap().Record().GetMetadata().GetNodes()) {
 		if node.Address == n.options.Address && node.Name == n.options.Name {
 			n.setRegisteredNodeID(node.Id)
 			break
@@ -150,7 +150,7 @@ func (n *Node) buildGroupReports(isSelected func(multiraft.Status) bool) []*cont
 
 // updateMembers logs the map's members in each led group that has others.
 func (n *Node) updateMembers(ctx context.Context) error {
-	current := n.client.Map()
+	current := n.client.GetMap()
 	if current == nil {
 		return nil
 	}

@@ -40,7 +40,7 @@ func (n *Node) getVerifiedNodeID(ctx context.Context) (ids.NodeID, error) {
 // DescribeIncarnation returns the incarnation to which the node belongs, or the zero
 // value, and the addresses of its nodes. It needs no cluster map.
 func (n *Node) DescribeIncarnation() (_ rpc.Incarnation, metaAddresses, storageAddresses []string) {
-	if n.verifiedRaftClusterID.Load() == 0 && n.client.Map() == nil {
+	if n.verifiedRaftClusterID.Load() == 0 && n.client.GetMap() == nil {
 		return rpc.Incarnation{}, nil, nil
 	}
 	current := n.buildMembership()

@@ -107,7 +107,7 @@ func (n *Node) runMembershipWriter(ctx context.Context, stored membership, mount
 
 // buildMembership returns the fields that come from the cluster map. Without a map, they come from the file.
 func (n *Node) buildMembership() membership {
-	clusterMap := n.client.Map()
+	clusterMap := n.client.GetMap()
 	if clusterMap == nil {
 		return n.previousMembership
 	}

@@ -150,7 +150,7 @@ func Start(options Options) (*Node, error) {
 	})
 	server.SetScopeGuard(scope.NewMetadataGuard(n.shards.ReadProject, n.shards.ReadProjectID, n.checkSessionOwner))
 	n.backups = backup.NewService(backup.Options{
-		Address: options.Address, Endpoint: options.Endpoint, GetMap: n.client.Map,
+		Address: options.Address, Endpoint: options.Endpoint, GetMap: n.client.GetMap,
 	})
 	n.host, err = multiraft.Open(options.Endpoint, multiraft.Options{
 		Directory: getRaftDirectory(options), Address: options.Address, ForbidsBootstrap: stored.ClusterID != "",
@@ -290,20 +290,20 @@ type shardRouter struct {
 
 // GetClusterVersion is called only once the map is known.
 func (r shardRouter) GetClusterVersion() version.Format {
-	return r.client.Map().Record().GetClusterVersion()
+	return r.client.GetMap().Record().GetClusterVersion()
 }
 
 func (r shardRouter) IsImpaired(address string) bool { return r.client.IsImpaired(address) }
 
 func (r shardRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
-	if current := r.client.Map(); current != nil {
+	if current := r.client.GetMap(); current != nil {
 		return current.GetShard(slot)
 	}
 	return 0
 }
 
 func (r shardRouter) GetReplicaAddresses(group ids.GroupID) []string {
-	if current := r.client.Map(); current != nil {
+	if current := r.client.GetMap(); current != nil {
 		return current.GetReplicaAddresses(group)
 	}
 	return nil

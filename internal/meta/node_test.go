@@ -99,7 +99,7 @@ func (c *cluster) openSession(client *controlclient.Client) *controlclient.Sessi
 
 func (c *cluster) createFile(session ids.SessionID, name string) error {
 	c.sequence++
-	_, err := leaderclient.Call(c.t.Context(), c.admin.Router(), 1, namespacepb.Mutate, &namespacepb.MutateRequest{
+	_, err := leaderclient.Call(c.t.Context(), c.admin.GetRouter(), 1, namespacepb.Mutate, &namespacepb.MutateRequest{
 		Id: &namespacepb.MutationID{Session: uint64(session), Sequence: c.sequence},
 		Operation: &namespacepb.MutateRequest_Create{Create: &namespacepb.Create{
 			Directory: uint64(ids.RootInode), Name: []byte(name), Mode: syscall.S_IFREG | 0o644,
@@ -138,9 +138,9 @@ func TestG5EndedSessionIsReplacedAndLosesItsPins(t *testing.T) {
 	c := startCluster(t, meta.Options{GCInterval: time.Millisecond})
 	session := c.openSession(c.admin)
 	endedID, pin := session.ID(), session.Pin()
-	c.waitForCycle(pin.Epoch())
+	c.waitForCycle(pin.GetEpoch())
 	request := &controlpb.CloseSessionRequest{
-		SessionId: uint64(endedID), Incarnation: c.admin.Map().Record().GetIncarnation(),
+		SessionId: uint64(endedID), Incarnation: c.admin.GetMap().Record().GetIncarnation(),
 	}
 	_, err := controlclient.Call(t.Context(), c.admin, controlpb.CloseSession, request)
 	require.NoError(t, err)
@@ -155,10 +155,10 @@ func TestG5EndedSessionIsReplacedAndLosesItsPins(t *testing.T) {
 func TestG4PinHoldsHorizonAcrossFailover(t *testing.T) {
 	c := startCluster(t, meta.Options{GCInterval: time.Millisecond})
 	pin := c.openSession(c.admin).Pin()
-	cycle := c.waitForCycle(pin.Epoch())
+	cycle := c.waitForCycle(pin.GetEpoch())
 	c.stopNode[0]()
 	cycle = c.waitForCycle(ids.Epoch(cycle.Epoch) + 1)
-	require.LessOrEqual(t, ids.Epoch(cycle.Horizon), pin.Epoch())
+	require.LessOrEqual(t, ids.Epoch(cycle.Horizon), pin.GetEpoch())
 
 	pin.Release()
 	_, err := c.admin.CollectGarbage(t.Context(), nil, func(controlclient.Collection) {})
@@ -168,7 +168,7 @@ func TestG4PinHoldsHorizonAcrossFailover(t *testing.T) {
 
 func TestNodeWithoutControlReplicaRedirects(t *testing.T) {
 	c := startClusterOfSize(t, 4, meta.Options{})
-	replicas := c.admin.Map().GetReplicaAddresses(ids.ControlGroup)
+	replicas := c.admin.GetMap().GetReplicaAddresses(ids.ControlGroup)
 	other := c.addresses[slices.IndexFunc(c.addresses, func(address string) bool {
 		return !slices.Contains(replicas, address)
 	})]
@@ -221,7 +221,7 @@ func TestBackupExcludesWhatFollowsItsTime(t *testing.T) {
 	_, err := c.admin.GetStatus(ctx) // It waits for the leader of the shard.
 	require.NoError(t, err)
 	backup := &backuppb.Backup{Id: 1, TimeNanoseconds: endpoint.Clock.Now() + int64(6*time.Second)}
-	prepared, err := leaderclient.Call(ctx, c.admin.Router(), 1, backuppb.Prepare,
+	prepared, err := leaderclient.Call(ctx, c.admin.GetRouter(), 1, backuppb.Prepare,
 		&backuppb.PrepareRequest{ShardId: 1, Backup: backup})
 	require.NoError(t, err)
 	require.NoError(t, c.createFile(session, "before-the-cut"))
@@ -250,7 +250,7 @@ func TestBackupExcludesWhatFollowsItsTime(t *testing.T) {
 	}
 
 	backup = &backuppb.Backup{Id: 2, TimeNanoseconds: backup.TimeNanoseconds}
-	_, err = leaderclient.Call(ctx, c.admin.Router(), 1, backuppb.Prepare,
+	_, err = leaderclient.Call(ctx, c.admin.GetRouter(), 1, backuppb.Prepare,
 		&backuppb.PrepareRequest{ShardId: 1, Backup: backup})
 	fserrtest.RequireKind(t, err, fserr.Conflict)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func (n *Node) needsRecovery(group ids.GroupID, term, recoveryVersion uint64) bool {
-	generation, current := multiraft.GetGeneration(term), n.client.Map()
+	generation, current := multiraft.GetGeneration(term), n.client.GetMap()
 	if generation == 0 || current == nil {
 		return generation > 0
 	}
@@ -41,7 +41,7 @@ func (n *Node) serveReplicaWait(
 		MemberAddresses: slices.Concat(known.MetaAddresses, known.UnmappedAddresses),
 		NodeId:          uint32(n.host.GetNodeID()), MemberIds: known.NodeIDs,
 	}
-	if current := n.client.Map(); current != nil {
+	if current := n.client.GetMap(); current != nil {
 		response.MappedAddress = current.Record().GetMetadata().FindNode(uint32(n.host.GetNodeID())).GetAddress()
 	}
 	for _, group := range n.host.ListGroups() {

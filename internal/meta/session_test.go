@@ -15,7 +15,7 @@ import (
 
 func TestG4SessionThatReachesOnlyAFollowerSurvives(t *testing.T) {
 	c := startCluster(t, meta.Options{SessionTimeout: 3 * time.Second})
-	ctx, incarnation := t.Context(), c.admin.Map().Record().GetIncarnation()
+	ctx, incarnation := t.Context(), c.admin.GetMap().Record().GetIncarnation()
 	const format = uint32(version.NewestFormat)
 	openSession := func(nonce uint64) *controlpb.RenewSessionRequest {
 		request := &controlpb.OpenSessionRequest{Nonce: nonce, Incarnation: incarnation, NewestFormat: format}
@@ -47,7 +47,7 @@ func TestG4SessionThatReachesOnlyAFollowerSurvives(t *testing.T) {
 
 func TestSessionsRefuseClientsBeforeFormat3(t *testing.T) {
 	c := startCluster(t, meta.Options{})
-	ctx, incarnation := t.Context(), c.admin.Map().Record().GetIncarnation()
+	ctx, incarnation := t.Context(), c.admin.GetMap().Record().GetIncarnation()
 	request := &controlpb.OpenSessionRequest{Nonce: 1, Incarnation: incarnation, NewestFormat: uint32(version.Format3)}
 	session, err := controlclient.Call(ctx, c.admin, controlpb.OpenSession, request)
 	require.NoError(t, err)

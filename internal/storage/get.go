@@ -59,7 +59,7 @@ func (node *Node) handleFindSource(
 	if err = cmp.Or(err, checkAddresses(request.PeerAddress)); err != nil {
 		return nil, nil, err
 	}
-	clusterMap := node.control.Map()
+	clusterMap := node.control.GetMap()
 	if clusterMap == nil {
 		return nil, nil, fserr.New(fserr.Unavailable, "the node has no cluster map yet")
 	}
@@ -116,7 +116,7 @@ func (node *Node) handleGetCached(
 	}
 	node.throttle.RecordClientCall()
 	data, err := node.store.Read(ctx, whole.Hash, 0, 0)
-	if err != nil && node.control.Map() != nil {
+	if err != nil && node.control.GetMap() != nil {
 		data = bufpool.Get(whole.Length)
 		err = node.readThrough.Read(ctx, blockcache.Request{Range: whole, Destination: data})
 	}

@@ -44,7 +44,7 @@ func (node *Node) runSweeps(ctx context.Context, member *membership) {
 		disksChanged := node.store.WatchDisks()
 		var retry <-chan time.Time
 		if cycle != nil {
-			if clusterMap := node.control.Map(); clusterMap.RepairVersion() != ownedVersion {
+			if clusterMap := node.control.GetMap(); clusterMap.RepairVersion() != ownedVersion {
 				ownedGroups, ownedVersion = clusterMap.ListOwnedGroups(member.registration.NodeID()),
 					clusterMap.RepairVersion()
 			}

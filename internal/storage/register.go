@@ -30,7 +30,7 @@ func (node *Node) register(ctx context.Context) (*controlclient.Registration, er
 	}
 	registration, err := node.control.RegisterStorage(ctx, request, node.buildReport)
 	if err == nil {
-		if err = node.store.BindCluster(node.control.Map().ClusterID()); err != nil {
+		if err = node.store.BindCluster(node.control.GetMap().ClusterID()); err != nil {
 			registration.Close()
 		}
 	}

@@ -75,7 +75,7 @@ func (node *Node) handlePut(
 // getCacheHint keeps one copy of each new block in the cluster's memory: that
 // of the first owner, which readers prefer.
 func (node *Node) getCacheHint(hash block.Hash) blockstore.CacheHint {
-	owners := node.control.Map().GetOwners(placement.GetGroup(hash))
+	owners := node.control.GetMap().GetOwners(placement.GetGroup(hash))
 	if len(owners) > 0 && owners[0].ID == node.member.Load().registration.NodeID() {
 		return blockstore.KeepCached
 	}
@@ -160,7 +160,7 @@ func (node *Node) checkNodeID(ctx context.Context, requested uint32) error {
 }
 
 func (node *Node) checkMapVersion(callerVersion ids.MapVersion, hashes []block.Hash) error {
-	clusterMap := node.control.Map()
+	clusterMap := node.control.GetMap()
 	for _, hash := range hashes {
 		if group := placement.GetGroup(hash); clusterMap.IsStale(group, callerVersion) {
 			return fserr.New(fserr.StaleMap, "placement group %d changed between map versions %d and %d",
@@ -171,7 +171,7 @@ func (node *Node) checkMapVersion(callerVersion ids.MapVersion, hashes []block.H
 }
 
 func (node *Node) getMapVersion() uint64 {
-	if clusterMap := node.control.Map(); clusterMap != nil {
+	if clusterMap := node.control.GetMap(); clusterMap != nil {
 		return uint64(clusterMap.Version())
 	}
 	return 0

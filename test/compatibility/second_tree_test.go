@@ -74,11 +74,11 @@ func commitLongAppend(t *testing.T, cluster *testcluster.Cluster, inode uint64) 
 
 	pin, hash := core.Session.Pin(), block.Sum([]byte(appendedBlock))
 	defer pin.Release()
-	require.NoError(t, core.Blocks.Put(ctx, hash, []byte(appendedBlock), pin.Epoch()))
+	require.NoError(t, core.Blocks.Put(ctx, hash, []byte(appendedBlock), pin.GetEpoch()))
 	extents := make([]*namespacepb.Extent, appendedExtentCount)
 	for index := range extents {
 		extents[index] = &namespacepb.Extent{
-			Offset: uint64(index), Length: 1, Stamp: uint64(pin.Epoch()),
+			Offset: uint64(index), Length: 1, Stamp: uint64(pin.GetEpoch()),
 			Hash: hash[:], BlockLength: uint32(len(appendedBlock)), BlockOffset: uint32(index % len(appendedBlock)),
 		}
 	}

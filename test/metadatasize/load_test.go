@@ -94,7 +94,7 @@ func loadSample(ctx context.Context, client *fsclient.Client, sampleIndex int) e
 		}
 		pin := client.Session.Pin()
 		commit := &namespacepb.Commit{
-			Inode: result.Entry.Inode, Size: fileBytes, Extents: buildExtents(fileIndex, pin.Epoch()),
+			Inode: result.Entry.Inode, Size: fileBytes, Extents: buildExtents(fileIndex, pin.GetEpoch()),
 		}
 		_, err = client.Meta.Mutate(ctx, &namespacepb.MutateRequest{
 			Operation: &namespacepb.MutateRequest_Commit{Commit: commit},

@@ -46,7 +46,7 @@ func TestQuotaHoldsWhileShardIsDown(t *testing.T) {
 	}
 	for shard := range fileByShard {
 		require.Eventually(t, func() bool {
-			usage, _ := leaderclient.Call(ctx, control.Router(), shard, namespacepb.GetUsage,
+			usage, _ := leaderclient.Call(ctx, control.GetRouter(), shard, namespacepb.GetUsage,
 				&namespacepb.GetUsageRequest{Group: uint32(shard)})
 			return len(usage.GetQuotas()) > 0 && usage.Quotas[0].Limit.GetBytes() > 0
 		}, time.Minute, 50*time.Millisecond, "shard %d has the limit", shard)

@@ -146,7 +146,7 @@ func (f *fixture) waitUntilReconnected() {
 		clusterMap, err := control.RefreshMap(ctx)
 		if err == nil {
 			request := &namespacepb.GetInodeRequest{Inode: uint64(ids.RootInode)}
-			_, err = leaderclient.Call(ctx, control.Router(), clusterMap.GetShard(ids.RootInode.Slot()),
+			_, err = leaderclient.Call(ctx, control.GetRouter(), clusterMap.GetShard(ids.RootInode.Slot()),
 				namespacepb.GetInode, request)
 		}
 		return err

@@ -44,8 +44,8 @@ func connectPathClient(ctx context.Context, t *testing.T, file *config.File) (pa
 		return pathClient{}, err
 	}
 	client := metaclient.New(metaclient.Options{
-		Router: control.Router(), Session: session, Clock: endpoint.Clock,
-		GetShard: func(slot ids.Slot) ids.GroupID { return control.Map().GetShard(slot) },
+		Router: control.GetRouter(), Session: session, Clock: endpoint.Clock,
+		GetShard: func(slot ids.Slot) ids.GroupID { return control.GetMap().GetShard(slot) },
 	})
 	t.Cleanup(func() {
 		endpoint.Close()

@@ -40,8 +40,8 @@ const (
 
 // MapSource supplies the cluster map.
 type MapSource interface {
-	// Map returns the newest known map without blocking.
-	Map() *placement.Map
+	// GetMap returns the newest known map without blocking.
+	GetMap() *placement.Map
 	// RefreshMap returns a map with every change made before the call.
 	RefreshMap(ctx context.Context) (*placement.Map, error)
 }
@@ -199,7 +199,7 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 		return nil, block.ErrHot
 	}
 	if fserr.Is(err, fserr.NotFound) {
-		for _, node := range c.options.Maps.Map().Record().StorageNodes {
+		for _, node := range c.options.Maps.GetMap().Record().StorageNodes {
 			if node.Out && !node.IsEvacuated && node.State != controlpb.NodeState_NODE_STATE_REMOVED {
 				return nil, fserr.New(fserr.Unavailable, "storage node %q is out and may have the block: %v",
 					node.Name, err)

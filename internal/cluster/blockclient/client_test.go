@@ -200,7 +200,7 @@ func TestGetsSpreadOverTheOwners(t *testing.T) {
 
 func TestGetPrefersAConnectedOwnerAtEqualLoad(t *testing.T) {
 	cluster := newFakeCluster(t, 3, longTimeout)
-	tracker, owners := cluster.client.gets, cluster.Map().GetOwners(0)
+	tracker, owners := cluster.client.gets, cluster.GetMap().GetOwners(0)
 	connected := owners[1]
 	_, whole := makeBlock(1, 100)
 	_, err := cluster.client.fetchFromNode(t.Context(), connected, whole, false)

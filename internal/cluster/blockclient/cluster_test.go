@@ -177,11 +177,11 @@ func (c *fakeCluster) publishMap(record *controlpb.ClusterMap) {
 	c.latestMap.Store(placementtest.NewMap(c.t, record))
 }
 
-func (c *fakeCluster) Map() *placement.Map { return c.cachedMap.Load() }
+func (c *fakeCluster) GetMap() *placement.Map { return c.cachedMap.Load() }
 
 func (c *fakeCluster) RefreshMap(context.Context) (*placement.Map, error) {
 	c.cachedMap.Store(c.latestMap.Load())
-	return c.Map(), nil
+	return c.GetMap(), nil
 }
 
 // listCandidates returns the candidates of hash in the latest map.

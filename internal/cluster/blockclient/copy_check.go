@@ -17,7 +17,7 @@ const checkTimeout = 2 * time.Second
 
 // CheckCopies reports for each of hashes whether three candidates show a copy now. It reads only their indexes.
 func (c *Client) CheckCopies(ctx context.Context, hashes []block.Hash) (hasCopies []bool) {
-	clusterMap := c.options.Maps.Map()
+	clusterMap := c.options.Maps.GetMap()
 	hasCopies = make([]bool, len(hashes))
 	c.checkCopiesOnNodes(ctx, hashes, hasCopies, clusterMap.GetOwners)
 	c.checkCopiesOnNodes(ctx, hashes, hasCopies, clusterMap.GetCandidates)

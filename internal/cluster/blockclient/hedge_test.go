@@ -102,7 +102,7 @@ func TestCallsPassTwoHungDisksBeforeTheStallDelay(t *testing.T) {
 func TestEarlyAcknowledgementDoesNotMakeTypicalOnesLate(t *testing.T) {
 	const median = time.Second
 	cluster := newFakeCluster(t, placement.CopyCount, longTimeout)
-	tracker, clusterMap := cluster.client.puts, cluster.Map()
+	tracker, clusterMap := cluster.client.puts, cluster.GetMap()
 	tracker.medianLatencies[0] = median
 	q := &quorum{
 		operation: operation{byteCount: 1, requiredCount: placement.CopyCount, tracker: tracker},
@@ -116,11 +116,11 @@ func TestEarlyAcknowledgementDoesNotMakeTypicalOnesLate(t *testing.T) {
 
 func TestOneBrieflyLateAttemptStartsNoProbe(t *testing.T) {
 	cluster := newFakeCluster(t, placement.CopyCount, longTimeout)
-	tracker, prober, node := cluster.client.gets, cluster.client.prober, cluster.Map().GetStorageNode(1)
+	tracker, prober, node := cluster.client.gets, cluster.client.prober, cluster.GetMap().GetStorageNode(1)
 	q := &quorum{operation: operation{tracker: tracker}, client: cluster.client}
 	countProbesAtAge := func(age time.Duration) int {
 		q.isStalled(&attempt{node: node, observedAge: age}, time.Now())
-		tracker.sortByHealth(cluster.Map().GetOwners(0))
+		tracker.sortByHealth(cluster.GetMap().GetOwners(0))
 		prober.mu.Lock()
 		defer prober.mu.Unlock()
 		return len(prober.probes)
@@ -158,10 +158,10 @@ func TestEarlyHedgesAreAShareOfTheCalls(t *testing.T) {
 
 func TestHedgeOfWriteSkipsCandidateThatWasFoundHung(t *testing.T) {
 	cluster := newFakeCluster(t, 5, longTimeout)
-	tracker, nodes := cluster.client.puts, cluster.Map().GetCandidates(0)
+	tracker, nodes := cluster.client.puts, cluster.GetMap().GetCandidates(0)
 	q := &quorum{
 		operation: operation{requiredCount: placement.CopyCount, tracker: tracker},
-		client:    cluster.client, clusterMap: cluster.Map(), results: make(chan *attempt),
+		client:    cluster.client, clusterMap: cluster.GetMap(), results: make(chan *attempt),
 		succeeded: nodes[:2], inFlight: []*attempt{{node: nodes[2], isHedged: true}}, untried: slices.Clone(nodes[3:]),
 	}
 	q.call = func(context.Context, ids.MapVersion, *placement.Node) ([]byte, error) { return nil, nil }

@@ -131,7 +131,7 @@ func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
 	}
 	defer q.leaveWindow(false)
 	c.hedgeBudget.recordCall()
-	q.beginPass(c.options.Maps.Map())
+	q.beginPass(c.options.Maps.GetMap())
 	ctx, cancel := context.WithCancel(ctx)
 	err := q.waitForSuccess(ctx)
 	cancel()
@@ -278,7 +278,7 @@ func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
 	if fserr.Is(refreshErr, fserr.Denied) {
 		return refreshErr // The certificate is revoked, which is permanent.
 	}
-	clusterMap := q.client.options.Maps.Map()
+	clusterMap := q.client.options.Maps.GetMap()
 	isRefused := q.refusalCount > 0 && q.candidateCount-q.refusalCount < q.requiredCount
 	if isRefused && refreshErr == nil && clusterMap.Version() == q.clusterMap.Version() {
 		if q.refusedPassCount++; q.refusedPassCount == refusedPassLimit {

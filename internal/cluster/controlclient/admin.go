@@ -45,7 +45,7 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) (*
 // unavailable shard does not keep the step from the others.
 func (c *Client) ForEachShard(ctx context.Context, step func(context.Context, ids.GroupID) error) error {
 	var steps errgroup.Group
-	for _, shard := range c.Map().GetShards() {
+	for _, shard := range c.GetMap().GetShards() {
 		steps.Go(func() error {
 			if err := step(ctx, shard); err != nil {
 				return fmt.Errorf("shard %d: %w", shard, err)

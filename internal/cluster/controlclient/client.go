@@ -102,18 +102,18 @@ func New(options Options) *Client {
 // Endpoint returns the endpoint through which the client calls.
 func (c *Client) Endpoint() *rpc.Endpoint { return c.endpoint }
 
-// Router returns a router to the leaders of all groups of the cached map.
-func (c *Client) Router() *leaderclient.Router { return c.router }
+// GetRouter returns a router to the leaders of all groups of the cached map.
+func (c *Client) GetRouter() *leaderclient.Router { return c.router }
 
-// Map returns the cached map without blocking. It is nil until OpenSession,
+// GetMap returns the cached map without blocking. It is nil until OpenSession,
 // RegisterStorage, WaitForMap or RefreshMap has succeeded.
-func (c *Client) Map() *placement.Map { return c.clusterMap.Load() }
+func (c *Client) GetMap() *placement.Map { return c.clusterMap.Load() }
 
 // WatchMap returns the cached map and a channel that closes when it changes.
 func (c *Client) WatchMap() (*placement.Map, <-chan struct{}) { return c.clusterMap.Watch() }
 
 func (c *Client) getMapVersion() uint64 {
-	if current := c.Map(); current != nil {
+	if current := c.GetMap(); current != nil {
 		return uint64(current.Version())
 	}
 	return 0
@@ -127,7 +127,7 @@ func (c *Client) ApplyMap(update *controlpb.ClusterMap) error {
 	}
 	c.applyMu.Lock()
 	defer c.applyMu.Unlock()
-	current := c.Map()
+	current := c.GetMap()
 	next, err := cmp.Or(current, new(placement.Map)).Apply(update)
 	if err != nil {
 		return err
@@ -171,7 +171,7 @@ func (c *Client) WaitForMap(ctx context.Context, version ids.MapVersion) (*place
 			return nil, err
 		}
 	}
-	return c.Map(), nil
+	return c.GetMap(), nil
 }
 
 // RefreshMap returns a map that contains every change made before the call.
@@ -191,7 +191,7 @@ func (c *Client) RefreshMap(ctx context.Context) (*placement.Map, error) {
 		}
 		c.completedRefresh = number
 	}
-	return c.Map(), nil
+	return c.GetMap(), nil
 }
 
 func (c *Client) newMapRequest() *controlpb.GetMapRequest {
@@ -239,7 +239,7 @@ func Poll[Request, Response any, RequestPointer interface {
 func (c *Client) listReplicas(group ids.GroupID) []string {
 	var addresses []string
 	seedAddresses := c.seedAddresses
-	if current := c.Map(); current != nil {
+	if current := c.GetMap(); current != nil {
 		addresses = current.GetReplicaAddresses(group)
 	}
 	if c.listKnownAddresses != nil && group == ids.ControlGroup {
@@ -257,13 +257,13 @@ func (c *Client) listReplicas(group ids.GroupID) []string {
 
 // IsImpaired reports whether the cached map lists the metadata node at address as impaired.
 func (c *Client) IsImpaired(address string) bool {
-	current := c.Map()
+	current := c.GetMap()
 	isMatch := func(node *controlpb.MetadataNode) bool { return node.Impairment != "" && node.Address == address }
 	return current != nil && slices.ContainsFunc(current.Record().Metadata.Nodes, isMatch)
 }
 
 func (c *Client) refreshReplicas(ctx context.Context) {
-	if c.Map() == nil {
+	if c.GetMap() == nil {
 		c.fetchFirstMap(ctx)
 	} else if err := c.fetchMap(ctx, false, 0); err != nil {
 		c.logger.Debug("cluster map refresh failed", "error", err)

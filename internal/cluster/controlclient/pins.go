@@ -17,8 +17,8 @@ type Pin struct {
 	released bool
 }
 
-// Epoch returns the pinned epoch, which is the stamp of the puts under the pin.
-func (p *Pin) Epoch() ids.Epoch { return p.epoch }
+// GetEpoch returns the pinned epoch, which is the stamp of the puts under the pin.
+func (p *Pin) GetEpoch() ids.Epoch { return p.epoch }
 
 // IsValid reports whether the pin still holds the horizon, as far as the client
 // knows. It turns false when an expired session's replacement has a later epoch.

@@ -71,7 +71,7 @@ func (c *Client) RegisterStorage(
 // It retries until it succeeds or ctx ends.
 func (r *Registration) RegisterAgain(ctx context.Context) {
 	request := r.request.CloneVT()
-	request.ClusterId, request.IsDiskChange = r.client.Map().ClusterID(), true
+	request.ClusterId, request.IsDiskChange = r.client.GetMap().ClusterID(), true
 	for ctx.Err() == nil {
 		response, err := Call(ctx, r.client, controlpb.RegisterStorage, request)
 		if err == nil {

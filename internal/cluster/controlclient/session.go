@@ -66,8 +66,8 @@ func (c *Client) OpenSession(ctx context.Context, name string) (*Session, error)
 // ID returns the id of the current session.
 func (s *Session) ID() ids.SessionID { return s.state.Load().ID }
 
-// Epoch returns the latest epoch that the session knows, without pinning it.
-func (s *Session) Epoch() ids.Epoch { return s.state.Load().Epoch }
+// GetEpoch returns the latest epoch that the session knows, without pinning it.
+func (s *Session) GetEpoch() ids.Epoch { return s.state.Load().Epoch }
 
 // Watch returns the state and a channel that closes when the epoch advances or
 // the session is replaced.

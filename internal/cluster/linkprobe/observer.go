@@ -46,7 +46,7 @@ func RunOnMetadataNode(
 	defer o.workers.Wait()
 	for ctxtime.Sleep(ctx, witnessReportInterval) {
 		// Nodes of release 0.3.0 serve no probes.
-		current, request := client.Map(), newRequest()
+		current, request := client.GetMap(), newRequest()
 		if current != nil && current.Record().GetClusterVersion() >= version.Format2 && request.NodeId != 0 {
 			o.setTargets(ctx, o.listMetadataTargets(witnessSchedule))
 			o.broadcastReport(ctx, o.addResults(request))
@@ -108,7 +108,7 @@ func isSuspect(request *controlpb.ReportLinksRequest) bool {
 }
 
 func (o *observer) listMetadataTargets(schedule schedule) (targets []target) {
-	for _, node := range o.client.Map().Record().Metadata.Nodes {
+	for _, node := range o.client.GetMap().Record().Metadata.Nodes {
 		if node.State != controlpb.NodeState_NODE_STATE_REMOVED {
 			targets = append(targets, target{nodeID: node.Id, address: node.Address, schedule: schedule})
 		}
@@ -118,7 +118,7 @@ func (o *observer) listMetadataTargets(schedule schedule) (targets []target) {
 
 func (o *observer) listStorageTargets(suspects []ids.NodeID) (targets []target) {
 	for _, id := range suspects {
-		node := o.client.Map().GetStorageNode(id)
+		node := o.client.GetMap().GetStorageNode(id)
 		isInUse := node != nil && !node.Down && node.State != controlpb.NodeState_NODE_STATE_REMOVED
 		if isInUse && len(targets) < maxStorageTargetCount {
 			targets = append(targets, target{uint32(id), node.Address, true, backgroundSchedule})

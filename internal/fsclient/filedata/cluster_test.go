@@ -104,7 +104,7 @@ func (c *fakeCluster) getCounters() fakeCounters {
 	return readUnderLock(c, func() fakeCounters { return c.counters })
 }
 
-func (p *fakePin) Epoch() ids.Epoch { return p.epoch }
+func (p *fakePin) GetEpoch() ids.Epoch { return p.epoch }
 
 func (p *fakePin) Release() {
 	p.cluster.mu.Lock()
@@ -121,7 +121,7 @@ func (c *fakeCluster) WaitForReplacement(context.Context, ids.SessionID) (ids.Se
 	return c.ID(), nil
 }
 
-func (c *fakeCluster) Epoch() ids.Epoch {
+func (c *fakeCluster) GetEpoch() ids.Epoch {
 	return readUnderLock(c, func() ids.Epoch { return c.epoch })
 }
 

@@ -38,7 +38,7 @@ func (s *Store) RetryDuringOutage(ctx context.Context, call func() error) error 
 func (s *Store) retryUnderNewPins(ctx context.Context, call func(ids.Epoch) error) (epochPin, error) {
 	return retryDuringOutage(ctx, s, func() (epochPin, error) {
 		pin := s.session.pinLatestEpoch()
-		if err := call(pin.Epoch()); err != nil {
+		if err := call(pin.GetEpoch()); err != nil {
 			pin.Release()
 			return nil, err
 		}

@@ -102,7 +102,7 @@ func (t *holdTable) listProtections() []*protection {
 // takes ownership.
 func (p *protection) addBlocks(pin epochPin, sources ...*blockSource) {
 	for _, source := range sources {
-		source.stamp.Store(uint64(pin.Epoch()))
+		source.stamp.Store(uint64(pin.GetEpoch()))
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -115,7 +115,7 @@ func (p *protection) keepOlderPinLocked(pin epochPin) {
 	if pin == nil {
 		return
 	}
-	if !p.mu.isReleased && !p.mu.isInodeLost && (p.mu.pin == nil || pin.Epoch() < p.mu.pin.Epoch()) {
+	if !p.mu.isReleased && !p.mu.isInodeLost && (p.mu.pin == nil || pin.GetEpoch() < p.mu.pin.GetEpoch()) {
 		p.mu.pin, pin = pin, p.mu.pin
 	}
 	if pin != nil {
@@ -178,10 +178,10 @@ func (p *protection) chooseUpdate(now time.Time) func(context.Context) error {
 	case p.mu.isInodeLost:
 		return nil
 	case p.mu.holdSession != 0 && (!p.mu.isHeld || p.mu.holdSession != session.ID()),
-		p.mu.pin != nil && p.mu.pin.Epoch() < session.Epoch() && now.Sub(p.creationTime) >= minHoldAge:
+		p.mu.pin != nil && p.mu.pin.GetEpoch() < session.GetEpoch() && now.Sub(p.creationTime) >= minHoldAge:
 		return p.recordHold
-	case p.mu.checkedEpoch < session.Epoch():
-		p.mu.checkedEpoch = session.Epoch()
+	case p.mu.checkedEpoch < session.GetEpoch():
+		p.mu.checkedEpoch = session.GetEpoch()
 		if slices.ContainsFunc(p.mu.blocks[:p.mu.heldCount], (*blockSource).isUnused) {
 			return p.recordHold
 		}
@@ -295,7 +295,7 @@ func (p *protection) sendHold(ctx context.Context, session ids.SessionID, source
 		if fserr.Is(err, fserr.Fenced) {
 			var pin epochPin
 			if pin, err = p.store.stampBlocks(ctx, batch, true); err == nil {
-				err = p.sendUpdate(ctx, session, p.describeHold(batch, pin.Epoch()))
+				err = p.sendUpdate(ctx, session, p.describeHold(batch, pin.GetEpoch()))
 				pin.Release()
 			}
 		}

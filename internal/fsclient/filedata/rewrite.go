@@ -33,7 +33,7 @@ func (w *Writer) rewriteExtents(ctx context.Context, readDeadline time.Time, ext
 	}
 	source, pin := &blockSource{hash: block.Sum(data), length: len(data)}, store.session.pinLatestEpoch()
 	source.uploadStartTime = time.Now()
-	if err := store.options.Blocks.Put(ctx, source.hash, data, pin.Epoch()); err != nil {
+	if err := store.options.Blocks.Put(ctx, source.hash, data, pin.GetEpoch()); err != nil {
 		pin.Release()
 		return err
 	}

@@ -115,7 +115,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	var successor *openVersion
 	if err == nil {
 		// A hold can now replace the pin, which would end the session during a long wait for copies.
-		successor = plan.base.openSuccessor(NewVersion(state, pin.Epoch()), pin)
+		successor = plan.base.openSuccessor(NewVersion(state, pin.GetEpoch()), pin)
 		if err = plan.confirmCommittedBlocks(ctx, checkTime); err != nil {
 			successor.release()
 		}

@@ -135,7 +135,7 @@ func (s *Store) Close() {
 // session is the part of controlclient.Session that the store uses.
 type session interface {
 	ID() ids.SessionID
-	Epoch() ids.Epoch
+	GetEpoch() ids.Epoch
 	WaitForReplacement(ctx context.Context, expired ids.SessionID) (ids.SessionID, error)
 	pinLatestEpoch() epochPin
 	// pinEpoch returns nil if epoch can no longer be pinned.
@@ -144,7 +144,7 @@ type session interface {
 
 // epochPin keeps the GC horizon at or below an epoch until it is released.
 type epochPin interface {
-	Epoch() ids.Epoch
+	GetEpoch() ids.Epoch
 	Release()
 }
 

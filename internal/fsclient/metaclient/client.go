@@ -35,7 +35,7 @@ import (
 // Session is the part of controlclient.Session that a Client uses.
 type Session interface {
 	ID() ids.SessionID
-	Epoch() ids.Epoch
+	GetEpoch() ids.Epoch
 	WaitForReplacement(ctx context.Context, expired ids.SessionID) (ids.SessionID, error)
 }
 

@@ -27,8 +27,8 @@ type fakeSession struct {
 	replacementCount atomic.Uint64
 }
 
-func (s *fakeSession) ID() ids.SessionID { return ids.SessionID(s.replacementCount.Load() + 1) }
-func (s *fakeSession) Epoch() ids.Epoch  { return 1 }
+func (s *fakeSession) ID() ids.SessionID   { return ids.SessionID(s.replacementCount.Load() + 1) }
+func (s *fakeSession) GetEpoch() ids.Epoch { return 1 }
 
 func (s *fakeSession) WaitForReplacement(context.Context, ids.SessionID) (ids.SessionID, error) {
 	s.replacementCount.Add(1)

@@ -28,7 +28,7 @@ type PastState struct {
 func (c *Client) GetPastState(
 	ctx context.Context, inode ids.Inode, instant namespacepb.Instant, minVersion uint64,
 ) (PastState, error) {
-	epoch := c.session.Epoch()
+	epoch := c.session.GetEpoch()
 	response, err := callShard(ctx, c, inode, namespacepb.GetPastInode, &namespacepb.GetPastInodeRequest{
 		Inode: uint64(inode), TimeNs: instant.TimeNs, IsBeforeUpgrade: instant.IsBeforeUpgrade, MinVersion: minVersion,
 	})

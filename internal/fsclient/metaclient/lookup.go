@@ -24,7 +24,7 @@ func (c *Client) lookupStoredName(
 	key := leasepb.MakeEntryKey(directory, name)
 	return c.resolveEntry(ctx, key, func() (*namespacepb.Entry, State, error) {
 		// A leased version is the newest at an instant after this, so a pin at epoch keeps it.
-		epoch := c.session.Epoch()
+		epoch := c.session.GetEpoch()
 		leased := c.leases.Lookup(caller, directory, name)
 		if leased.Remaining == 0 {
 			start := leasecache.ReadLeaseClock()
@@ -97,7 +97,7 @@ func (c *Client) resolveEntry(
 ) (State, error) {
 	var deletedInode ids.Inode
 	for danglingCount := 0; danglingCount < maxDanglingReads; danglingCount++ {
-		epoch := c.session.Epoch()
+		epoch := c.session.GetEpoch()
 		entry, state, err := readEntry()
 		if err != nil || state.InodeState != nil {
 			return state, err
@@ -144,7 +144,7 @@ func restoreLastLink(state *namespacepb.InodeState) *namespacepb.InodeState {
 func (c *Client) readEntry(
 	ctx context.Context, caller *namespacepb.Caller, key leasepb.Key, callStart leasecache.CallStart,
 ) (*namespacepb.Entry, State, error) {
-	epoch := c.session.Epoch()
+	epoch := c.session.GetEpoch()
 	// A follower grants no lease, so the second miss of a name goes to the leader.
 	options := &namespacepb.ReadOptions{AllowsFollower: c.leases.CountRefusals(key)%leaderRetryPeriod != 2}
 	response, err := callVoter(ctx, c, key.Inode, namespacepb.Lookup, &namespacepb.LookupRequest{
@@ -165,7 +165,7 @@ func (c *Client) GetDirectoryPermissions(ctx context.Context, directory ids.Inod
 
 // GetLeasedState returns the state of inode, which may be partial, if that needs no call.
 func (c *Client) GetLeasedState(inode ids.Inode) (state State, isLeased bool) {
-	epoch := c.session.Epoch()
+	epoch := c.session.GetEpoch()
 	state = makeLeasedState(c.leases.GetState(inode), epoch)
 	return state, state.IsCached()
 }
@@ -176,7 +176,7 @@ func (c *Client) getStoredState(ctx context.Context, inode ids.Inode) (State, er
 }
 
 func (c *Client) getInodeState(ctx context.Context, inode ids.Inode, allowsPartial bool) (State, error) {
-	epoch := c.session.Epoch()
+	epoch := c.session.GetEpoch()
 	leased := c.leases.GetState(inode)
 	isSufficient := func() bool { return leased.Remaining > 0 && (allowsPartial || !leased.IsPartial) }
 	if !isSufficient() {
@@ -204,7 +204,7 @@ func (c *Client) getInodeState(ctx context.Context, inode ids.Inode, allowsParti
 func (c *Client) readInode(
 	ctx context.Context, request *namespacepb.GetInodeRequest, callStart leasecache.CallStart,
 ) (State, error) {
-	epoch := c.session.Epoch()
+	epoch := c.session.GetEpoch()
 	// A path walk needs a lease, which a follower does not grant.
 	request.Options = &namespacepb.ReadOptions{AllowsFollower: callStart.Request.GetMaxContentsEntries() == 0}
 	request.Lease = callStart.Request

@@ -186,7 +186,7 @@ func (c *Client) mutateInSession(
 	}
 
 	mutation := c.leases.BeginMutation(request)
-	epoch := c.session.Epoch()
+	epoch := c.session.GetEpoch()
 	identified := &namespacepb.MutateRequest{Id: id, Caller: request.Caller, Operation: request.Operation}
 	identified.Lease, identified.PartitionOf = mutation.Request, request.PartitionOf
 	response, err := c.sendMutation(ctx, identified)

@@ -34,7 +34,7 @@ func (c *Client) GetState(ctx context.Context, inode ids.Inode) (State, error) {
 			return state, err
 		}
 	}
-	epoch, request := c.session.Epoch(), &namespacepb.GetInodeRequest{Inode: uint64(inode)}
+	epoch, request := c.session.GetEpoch(), &namespacepb.GetInodeRequest{Inode: uint64(inode)}
 	response, err := callShard(ctx, c, inode, namespacepb.GetSplitDirectory, request)
 	return State{InodeState: response.GetState(), Epoch: epoch}, err
 }

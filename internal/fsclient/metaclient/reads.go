@@ -50,7 +50,7 @@ type DirectoryPage struct {
 // the states that are on other shards. An entry has no state only if its inode
 // was reclaimed after the page was read.
 func (c *Client) ReadDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (DirectoryPage, error) {
-	epoch := c.session.Epoch()
+	epoch := c.session.GetEpoch()
 	if len(request.AfterName) == 0 {
 		c.listings.recordListing(request.Directory, c.clock.Now())
 	}

@@ -152,7 +152,7 @@ func (c *Client) acquireFlock(
 	lock = lock.CloneVT()
 	lock.Session, lock.Owner = uint64(group.session), group.owner
 	if group.mayBeHeld.Load() {
-		epoch, request := c.session.Epoch(), &namespacepb.TestLockRequest{Inode: uint64(inode), Lock: lock}
+		epoch, request := c.session.GetEpoch(), &namespacepb.TestLockRequest{Inode: uint64(inode), Lock: lock}
 		request.ConfirmsLock = true
 		response, err := leaderclient.Call(ctx, c.router, c.getShard(inode), namespacepb.TestLock, request)
 		if err != nil || response.State != nil {

@@ -39,7 +39,7 @@ func (c *Client) ReadWholeListing(ctx context.Context, directory uint64) (*parti
 func (c *Client) ReadListedStates(
 	ctx context.Context, listing *partition.PackedListing, index, minCount int,
 ) (DirectoryPage, error) {
-	page := DirectoryPage{ReadDirectoryResponse: new(namespacepb.ReadDirectoryResponse), Epoch: c.session.Epoch()}
+	page := DirectoryPage{ReadDirectoryResponse: new(namespacepb.ReadDirectoryResponse), Epoch: c.session.GetEpoch()}
 	for !page.End && len(page.Entries) < minCount {
 		entries, err := listing.UnpackPage(index + len(page.Entries))
 		if err != nil {

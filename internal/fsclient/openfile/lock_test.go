@@ -28,8 +28,8 @@ import (
 // constantSession never expires.
 type constantSession struct{ metaclient.Session }
 
-func (constantSession) ID() ids.SessionID { return 1 }
-func (constantSession) Epoch() ids.Epoch  { return 1 }
+func (constantSession) ID() ids.SessionID   { return 1 }
+func (constantSession) GetEpoch() ids.Epoch { return 1 }
 
 // The shard refuses the first attempt, and grants the waiter's without answering.
 func TestCloseEndsLockOfWaitThatTimedOut(t *testing.T) {

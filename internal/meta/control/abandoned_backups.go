@@ -40,9 +40,9 @@ func (l *leader) releaseAbandonedBackups(ctx context.Context) error {
 			continue
 		}
 		// Confirmations use the same order, so the first shard decides between the two.
-		for _, shard := range client.Map().GetShards() {
+		for _, shard := range client.GetMap().GetShards() {
 			request := &backuppb.ReleaseRequest{ShardId: uint32(shard), BackupId: id, IsAbandoned: true}
-			if _, err := leaderclient.Call(ctx, client.Router(), shard, backuppb.Release, request); err != nil {
+			if _, err := leaderclient.Call(ctx, client.GetRouter(), shard, backuppb.Release, request); err != nil {
 				return err
 			}
 		}

@@ -94,10 +94,11 @@ func (c *shardClient) raiseCounters(ctx context.Context, floor, inodeCounterFloo
 		advance := &namespacepb.AdvanceEpochRequest{
 			Group: uint32(shard), Epoch: floor, ProjectGeneration: floor, InodeCounterFloor: inodeCounterFloor,
 		}
-		if _, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.AdvanceEpoch, advance); err != nil {
+		_, err := leaderclient.Call(ctx, c.client.GetRouter(), shard, namespacepb.AdvanceEpoch, advance)
+		if err != nil {
 			return err
 		}
-		_, err := c.EndSessions(ctx, &namespacepb.EndSessionsRequest{Group: uint32(shard), EndedBelow: floor})
+		_, err = c.EndSessions(ctx, &namespacepb.EndSessionsRequest{Group: uint32(shard), EndedBelow: floor})
 		return err
 	})
 }

@@ -42,7 +42,7 @@ func (l *leader) raiseClusterVersion(format version.Format) error {
 func (c *shardClient) raiseFormat(ctx context.Context, format version.Format) error {
 	return c.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		request := &namespacepb.RaiseFormatRequest{Group: uint32(shard), FormatVersion: uint32(format)}
-		_, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.RaiseFormat, request)
+		_, err := leaderclient.Call(ctx, c.client.GetRouter(), shard, namespacepb.RaiseFormat, request)
 		return err
 	})
 }

@@ -31,7 +31,7 @@ func (l *leader) cleanUpCopies() error {
 func (l *leader) listAbandonedNames() ([]*shardpb.TemporaryName, error) {
 	names := make([][]*shardpb.TemporaryName, l.shards.Count())
 	err := l.shards.ForEach(l.ctx, func(ctx context.Context, shard ids.GroupID) error {
-		response, err := leaderclient.Call(ctx, l.shards.client.Router(), shard, shardpb.ListAbandonedNames,
+		response, err := leaderclient.Call(ctx, l.shards.client.GetRouter(), shard, shardpb.ListAbandonedNames,
 			&shardpb.ListAbandonedNamesRequest{Group: uint32(shard)})
 		names[shard-1] = response.GetNames()
 		return err

@@ -233,11 +233,11 @@ func describeProject(project uint64) string {
 func (c *shardClient) ListProjectHistories(
 	ctx context.Context, shard ids.GroupID,
 ) ([]*namespacepb.ProjectHistory, error) {
-	if c.client.Map().Record().GetClusterVersion() < version.Format2 {
+	if c.client.GetMap().Record().GetClusterVersion() < version.Format2 {
 		return nil, nil
 	}
 	request := &namespacepb.ListProjectHistoriesRequest{Group: uint32(shard)}
-	response, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.ListProjectHistories, request)
+	response, err := leaderclient.Call(ctx, c.client.GetRouter(), shard, namespacepb.ListProjectHistories, request)
 	return response.GetHistories(), err
 }
 
@@ -246,6 +246,6 @@ func (c *shardClient) TrimHistory(
 	ctx context.Context, shard ids.GroupID, trim *namespacepb.HistoryTrim,
 ) (*namespacepb.ProjectHistory, error) {
 	request := &namespacepb.ReclaimRequest{Group: uint32(shard), Trim: trim}
-	response, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.Reclaim, request)
+	response, err := leaderclient.Call(ctx, c.client.GetRouter(), shard, namespacepb.Reclaim, request)
 	return response.GetHistory(), err
 }

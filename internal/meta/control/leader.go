@@ -126,7 +126,7 @@ func (l *leader) getMap() *controlpb.ClusterMap {
 	if logged := l.state.view.Load().clusterMap; logged != nil {
 		return logged
 	}
-	return l.shards.client.Map().Record()
+	return l.shards.client.GetMap().Record()
 }
 
 func (l *leader) getElapsed() time.Duration { return time.Duration(l.elapsed.Load()) }

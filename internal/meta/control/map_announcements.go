@@ -37,7 +37,7 @@ func (l *leader) runMapAnnouncements() {
 func (s *Service) receiveAnnouncedMap(
 	_ context.Context, clusterMap *controlpb.ClusterMap,
 ) (_ *controlpb.GetMapResponse, err error) {
-	if s.options.Client.Map() != nil {
+	if s.options.Client.GetMap() != nil {
 		err = s.options.Client.ApplyMap(clusterMap)
 	}
 	return &controlpb.GetMapResponse{}, err

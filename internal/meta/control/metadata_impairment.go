@@ -65,7 +65,7 @@ func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
 // or those of this node's diagnosis while the control leader, who writes the map, is impaired or missing.
 func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
 	for ctxtime.Sleep(ctx, tickInterval) {
-		current := s.options.Client.Map()
+		current := s.options.Client.GetMap()
 		if current == nil {
 			continue
 		}

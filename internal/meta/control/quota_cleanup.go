@@ -27,7 +27,7 @@ func (l *leader) deleteOrphanedQuotas() error {
 	if l.getMap().CheckUnused() == nil {
 		return nil // A backup may be half imported, so a missing directory may still arrive.
 	}
-	rootShard := l.shards.client.Map().GetShard(ids.RootInode.Slot())
+	rootShard := l.shards.client.GetMap().GetShard(ids.RootInode.Slot())
 	usage, err := l.shards.getUsage(l.ctx, rootShard)
 	if err != nil {
 		return err

@@ -68,7 +68,7 @@ func (l *leader) recoverCluster(ctx context.Context) error {
 	// The generations are read first, so that a loss during the later steps causes another recovery.
 	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		request := &namespacepb.AdvanceEpochRequest{Group: uint32(shard)}
-		response, err := leaderclient.Call(ctx, l.shards.client.Router(), shard, namespacepb.AdvanceEpoch, request)
+		response, err := leaderclient.Call(ctx, l.shards.client.GetRouter(), shard, namespacepb.AdvanceEpoch, request)
 		epochs[shard], generations[shard] = response.GetEpoch(), multiraft.GetGeneration(response.GetTerm())
 		hasLostCommits[shard-1] = clusterMap.NeedsRecovery(
 			uint32(shard), generations[shard], response.GetInodeCounterFloor())

@@ -40,7 +40,7 @@ func (r *renewalRelay) takeSessions() []uint64 {
 func (s *Service) renewSession(
 	ctx context.Context, request *controlpb.RenewSessionRequest,
 ) (*controlpb.RenewSessionResponse, error) {
-	clusterMap := s.options.Client.Map()
+	clusterMap := s.options.Client.GetMap()
 	if s.leader.Load() == nil && clusterMap != nil && clusterMap.Record().GetIncarnation() == request.Incarnation {
 		s.relay.addSession(request.SessionId)
 	}

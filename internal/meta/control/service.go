@@ -166,12 +166,12 @@ func (s *Service) newRedirect() error {
 	redirect := fserr.New(fserr.NotLeader, "this node does not lead the control group")
 	if group := s.group.Load(); group != nil {
 		redirect.Redirect = group.GetStatus().Leader.Address
-	} else if s.options.Client.Map() == nil && s.options.GetRaftClusterID() == 0 {
+	} else if s.options.Client.GetMap() == nil && s.options.GetRaftClusterID() == 0 {
 		redirect.Message = "this node has no data; it waits for its peers, or for 'vulcan backup restore'"
 	}
 	// A node without a replica never learns the leader. Unless it names a replica,
 	// a caller has to try every other metadata node of a large cluster first.
-	if clusterMap := s.options.Client.Map(); redirect.Redirect == "" && clusterMap != nil {
+	if clusterMap := s.options.Client.GetMap(); redirect.Redirect == "" && clusterMap != nil {
 		if replicas := clusterMap.GetReplicaAddresses(ids.ControlGroup); !slices.Contains(replicas, s.options.Address) {
 			redirect.Redirect = replicas[rand.IntN(len(replicas))]
 		}
@@ -210,7 +210,7 @@ func (s *Service) getMap(ctx context.Context, request *controlpb.GetMapRequest) 
 			return nil, fserr.New(fserr.Unavailable, "this node has no map after version %d", request.KnownVersion)
 		}
 	}
-	return &controlpb.GetMapResponse{Map: s.options.Client.Map().Record().GetDelta(request.KnownVersion)}, nil
+	return &controlpb.GetMapResponse{Map: s.options.Client.GetMap().Record().GetDelta(request.KnownVersion)}, nil
 }
 
 // limitPoll returns a context that ends when a long poll is to be answered.

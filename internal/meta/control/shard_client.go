@@ -28,7 +28,7 @@ type shardClient struct {
 	getElapsed func() time.Duration
 }
 
-func (c *shardClient) Count() int { return len(c.client.Map().GetShards()) }
+func (c *shardClient) Count() int { return len(c.client.GetMap().GetShards()) }
 
 func (c *shardClient) ForEach(ctx context.Context, step func(context.Context, ids.GroupID) error) error {
 	return c.client.ForEachShard(ctx, step)
@@ -39,7 +39,7 @@ func (c *shardClient) AdvanceEpoch(ctx context.Context, shard ids.GroupID, epoch
 		c.StopShard(shard)
 	}
 	request := &namespacepb.AdvanceEpochRequest{Group: uint32(shard), Epoch: uint64(epoch), Fence: uint64(fence)}
-	_, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.AdvanceEpoch, request)
+	_, err := leaderclient.Call(ctx, c.client.GetRouter(), shard, namespacepb.AdvanceEpoch, request)
 	return err
 }
 
@@ -47,7 +47,7 @@ func (c *shardClient) sendReclaim(
 	ctx context.Context, request *namespacepb.ReclaimRequest,
 ) (*namespacepb.ReclaimResponse, error) {
 	request.Uptime = &namespacepb.LeaderUptime{Term: c.leaderID, ElapsedNs: int64(c.getElapsed())}
-	return leaderclient.Call(ctx, c.client.Router(), ids.GroupID(request.Group), namespacepb.Reclaim, request)
+	return leaderclient.Call(ctx, c.client.GetRouter(), ids.GroupID(request.Group), namespacepb.Reclaim, request)
 }
 
 func (c *shardClient) BuildMarks(
@@ -58,7 +58,7 @@ func (c *shardClient) BuildMarks(
 		WaitNanoseconds: int64(buildMarksWait),
 	}
 	for {
-		response, err := leaderclient.CallLongPoll(ctx, c.client.Router(), shard,
+		response, err := leaderclient.CallLongPoll(ctx, c.client.GetRouter(), shard,
 			controlpb.BuildMarks, request, buildMarksWait)
 		if err != nil || response.Marks != nil {
 			return response.GetMarks(), err
@@ -83,52 +83,52 @@ func (c *shardClient) EndSessions(
 ) (*namespacepb.EndSessionsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, sessionEndTimeout)
 	defer cancel()
-	return leaderclient.Call(ctx, c.client.Router(), ids.GroupID(request.Group), namespacepb.EndSessions, request)
+	return leaderclient.Call(ctx, c.client.GetRouter(), ids.GroupID(request.Group), namespacepb.EndSessions, request)
 }
 
 func (c *shardClient) getUsage(ctx context.Context, shard ids.GroupID) (*namespacepb.GetUsageResponse, error) {
-	return leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.GetUsage,
+	return leaderclient.Call(ctx, c.client.GetRouter(), shard, namespacepb.GetUsage,
 		&namespacepb.GetUsageRequest{Group: uint32(shard)})
 }
 
 func (c *shardClient) setQuota(ctx context.Context, request *namespacepb.SetQuotaRequest) error {
-	_, err := leaderclient.Call(ctx, c.client.Router(), ids.GroupID(request.Group), namespacepb.SetQuota, request)
+	_, err := leaderclient.Call(ctx, c.client.GetRouter(), ids.GroupID(request.Group), namespacepb.SetQuota, request)
 	return err
 }
 
 func (c *shardClient) getAttributes(ctx context.Context, inode ids.Inode) (*namespacepb.Attributes, error) {
 	request := &namespacepb.GetInodeRequest{Inode: uint64(inode)}
-	response, err := leaderclient.Call(ctx, c.client.Router(), c.client.Map().GetShard(inode.Slot()),
+	response, err := leaderclient.Call(ctx, c.client.GetRouter(), c.client.GetMap().GetShard(inode.Slot()),
 		namespacepb.GetInode, request)
 	return response.GetState().GetAttributes(), err
 }
 
-func (c *shardClient) ListShards() []ids.GroupID { return c.client.Map().GetShards() }
+func (c *shardClient) ListShards() []ids.GroupID { return c.client.GetMap().GetShards() }
 
 func (c *shardClient) GetShard(inode ids.Inode) ids.GroupID {
-	return c.client.Map().GetShard(inode.Slot())
+	return c.client.GetMap().GetShard(inode.Slot())
 }
 
 func (c *shardClient) ScanInodes(
 	ctx context.Context, request *namespacepb.ScanInodesRequest,
 ) (*namespacepb.ScanInodesResponse, error) {
-	return leaderclient.Call(ctx, c.client.Router(), ids.GroupID(request.Group), namespacepb.ScanInodes, request)
+	return leaderclient.Call(ctx, c.client.GetRouter(), ids.GroupID(request.Group), namespacepb.ScanInodes, request)
 }
 
 func (c *shardClient) ScanNameSpans(
 	ctx context.Context, request *shardpb.ScanNameSpansRequest,
 ) (*shardpb.ScanNameSpansResponse, error) {
-	return leaderclient.Call(ctx, c.client.Router(), ids.GroupID(request.Group), shardpb.ScanNameSpans, request)
+	return leaderclient.Call(ctx, c.client.GetRouter(), ids.GroupID(request.Group), shardpb.ScanNameSpans, request)
 }
 
 func (c *shardClient) GetPartitionLayout(
 	ctx context.Context, request *namespacepb.GetPartitionLayoutRequest,
 ) (*namespacepb.PartitionLayout, error) {
-	return leaderclient.Call(ctx, c.client.Router(), c.GetShard(ids.Inode(request.Directory)),
+	return leaderclient.Call(ctx, c.client.GetRouter(), c.GetShard(ids.Inode(request.Directory)),
 		namespacepb.GetPartitionLayout, request)
 }
 
 func (c *shardClient) RepairStructure(ctx context.Context, request *shardpb.RepairStructureRequest) error {
-	_, err := leaderclient.Call(ctx, c.client.Router(), ids.GroupID(request.Group), shardpb.RepairStructure, request)
+	_, err := leaderclient.Call(ctx, c.client.GetRouter(), ids.GroupID(request.Group), shardpb.RepairStructure, request)
 	return err
 }

@@ -18,7 +18,8 @@ type shardCalls struct {
 func callShard[Request, Response any](
 	ctx context.Context, s shardCalls, inode uint64, method *rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	return leaderclient.Call(ctx, s.client.Router(), s.client.Map().GetShard(ids.Inode(inode).Slot()), method, request)
+	shard := s.client.GetMap().GetShard(ids.Inode(inode).Slot())
+	return leaderclient.Call(ctx, s.client.GetRouter(), shard, method, request)
 }
 
 func (shardCalls) RunAll(count int, task func(index int)) {

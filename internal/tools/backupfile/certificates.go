@@ -13,7 +13,7 @@ const certificatesPerCall = 500
 
 // listCertificates returns the control group's records, which are in no shard.
 func listCertificates(ctx context.Context, client *controlclient.Client) ([]*controlpb.CertificateRecord, error) {
-	if client.Map().Record().GetClusterVersion() < version.Format2 {
+	if client.GetMap().Record().GetClusterVersion() < version.Format2 {
 		return nil, nil
 	}
 	records, err := client.ListCertificates(ctx)

@@ -84,18 +84,18 @@ func Create(ctx context.Context, client *controlclient.Client, output Output) (S
 func takeCut(
 	ctx context.Context, client *controlclient.Client, session ids.SessionID, delay time.Duration,
 ) (*cut, error) {
-	clock, shardCount := client.Endpoint().Clock, len(client.Map().GetShards())
+	clock, shardCount := client.Endpoint().Clock, len(client.GetMap().GetShards())
 	current := &cut{
 		backup:    &backuppb.Backup{Id: rand.Uint64(), TimeNanoseconds: clock.Now() + int64(delay)},
 		addresses: make([]string, shardCount), indexOffsets: make([]uint64, shardCount),
 	}
-	if client.Map().Record().GetClusterVersion() >= version.Format5 {
+	if client.GetMap().Record().GetClusterVersion() >= version.Format5 {
 		current.backup.CreatorSession = uint64(session)
 	}
 	cutTime := time.After(delay)
 	err := client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		request := &backuppb.PrepareRequest{ShardId: uint32(shard), Backup: current.backup}
-		response, err := leaderclient.Call(ctx, client.Router(), shard, backuppb.Prepare, request)
+		response, err := leaderclient.Call(ctx, client.GetRouter(), shard, backuppb.Prepare, request)
 		current.addresses[shard-1] = response.GetAddress()
 		return err
 	})

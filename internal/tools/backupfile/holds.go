@@ -68,7 +68,7 @@ func Release(ctx context.Context, client *controlclient.Client, id string) error
 
 func releaseBackup(ctx context.Context, client *controlclient.Client, id uint64) error {
 	return client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		_, err := leaderclient.Call(ctx, client.Router(), shard, backuppb.Release, &backuppb.ReleaseRequest{
+		_, err := leaderclient.Call(ctx, client.GetRouter(), shard, backuppb.Release, &backuppb.ReleaseRequest{
 			ShardId: uint32(shard), BackupId: id,
 		})
 		return err
@@ -79,13 +79,13 @@ func releaseBackup(ctx context.Context, client *controlclient.Client, id uint64)
 func confirmBackup(ctx context.Context, client *controlclient.Client, backup *backuppb.Backup) error {
 	confirmShard := func(ctx context.Context, shard ids.GroupID) error {
 		request := &backuppb.ConfirmRequest{ShardId: uint32(shard), BackupId: backup.Id}
-		_, err := leaderclient.Call(ctx, client.Router(), shard, backuppb.Confirm, request)
+		_, err := leaderclient.Call(ctx, client.GetRouter(), shard, backuppb.Confirm, request)
 		return err
 	}
 	if backup.CreatorSession == 0 {
 		return nil
 	}
-	if err := confirmShard(ctx, client.Map().GetShards()[0]); err != nil {
+	if err := confirmShard(ctx, client.GetMap().GetShards()[0]); err != nil {
 		return err
 	}
 	return client.ForEachShard(ctx, confirmShard)

@@ -104,7 +104,7 @@ func (r *restorer) sendStep(ctx context.Context, shard ids.GroupID, step *backup
 	step.ShardId, step.RestoreId, step.Sequence = uint32(shard), r.id, r.sequences[shard-1]
 	step.Attempt, step.BackupId = r.attempt, r.backupID
 	r.sequences[shard-1]++
-	_, err := leaderclient.Call(ctx, r.client.Router(), shard, backuppb.Restore, step)
+	_, err := leaderclient.Call(ctx, r.client.GetRouter(), shard, backuppb.Restore, step)
 	return err
 }
 

@@ -24,14 +24,14 @@ type clusterSource struct {
 	client *controlclient.Client
 }
 
-func (s *clusterSource) listShards() []ids.GroupID { return s.client.Map().GetShards() }
+func (s *clusterSource) listShards() []ids.GroupID { return s.client.GetMap().GetShards() }
 
 func (s *clusterSource) scanInodes(
 	ctx context.Context, shard ids.GroupID, visit func(*namespacepb.ScannedInode) error,
 ) error {
 	for cursor := []byte(nil); ; {
 		request := &namespacepb.ScanInodesRequest{Group: uint32(shard), Cursor: cursor}
-		page, err := leaderclient.Call(ctx, s.client.Router(), shard, namespacepb.ScanInodes, request)
+		page, err := leaderclient.Call(ctx, s.client.GetRouter(), shard, namespacepb.ScanInodes, request)
 		if err != nil {
 			return fmt.Errorf("scan the inodes of shard %d: %w", shard, err)
 		}
@@ -51,7 +51,7 @@ func (s *clusterSource) scanEntries(
 ) error {
 	for cursor := []byte(nil); ; {
 		request := &namespacepb.ScanEntriesRequest{Group: uint32(shard), Cursor: cursor}
-		page, err := leaderclient.Call(ctx, s.client.Router(), shard, namespacepb.ScanEntries, request)
+		page, err := leaderclient.Call(ctx, s.client.GetRouter(), shard, namespacepb.ScanEntries, request)
 		if err != nil {
 			return fmt.Errorf("scan the entries of shard %d: %w", shard, err)
 		}
@@ -66,7 +66,7 @@ func (s *clusterSource) scanEntries(
 
 func (s *clusterSource) getInode(ctx context.Context, inode ids.Inode) (*namespacepb.InodeState, error) {
 	request := &namespacepb.GetInodeRequest{Inode: uint64(inode)}
-	response, err := leaderclient.Call(ctx, s.client.Router(), s.client.Map().GetShard(inode.Slot()),
+	response, err := leaderclient.Call(ctx, s.client.GetRouter(), s.client.GetMap().GetShard(inode.Slot()),
 		namespacepb.GetInode, request)
 	return response.GetState(), err
 }
@@ -75,7 +75,7 @@ func (s *clusterSource) readExtents(
 	ctx context.Context, inode ids.Inode, version, offset uint64,
 ) (*namespacepb.ReadExtentsResponse, error) {
 	request := &namespacepb.ReadExtentsRequest{Inode: uint64(inode), Version: version, Offset: offset}
-	return leaderclient.Call(ctx, s.client.Router(), s.client.Map().GetShard(inode.Slot()),
+	return leaderclient.Call(ctx, s.client.GetRouter(), s.client.GetMap().GetShard(inode.Slot()),
 		namespacepb.ReadExtents, request)
 }
 
@@ -85,7 +85,7 @@ func (s *clusterSource) scanVersions(
 ) error {
 	request := &namespacepb.ListVersionsRequest{Inode: uint64(inode)}
 	for {
-		page, err := leaderclient.Call(ctx, s.client.Router(), s.client.Map().GetShard(inode.Slot()),
+		page, err := leaderclient.Call(ctx, s.client.GetRouter(), s.client.GetMap().GetShard(inode.Slot()),
 			namespacepb.ListVersions, request)
 		if isReclaimed(err) {
 			return nil
