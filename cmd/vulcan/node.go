@@ -18,7 +18,7 @@ func init() { registerCommand(groupAdmin, newNodeCommand) }
 func newNodeCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("node", "List, drain and remove storage and metadata nodes",
 		newNodeListCommand(options), newNodeDrainCommand(options), newNodeResumeCommand(options),
-		newNodeRemoveCommand(options), newNodeDeclareLostCommand(options))
+		newNodeRemoveCommand(options), newNodeDeclareLostCommand(options), newNodeSetReplicasCommand(options))
 }
 
 func newNodeListCommand(options *globalOptions) *cobra.Command {

@@ -67,9 +67,13 @@ func writeStatus(w io.Writer, status *controlpb.Status) {
 		health = "unhealthy"
 	}
 	fmt.Fprintf(w, "Cluster:   %s (id %s, map version %d)\n", health, status.ClusterId, status.MapVersion)
-	fmt.Fprintf(w, "Metadata:  %d of %d nodes up, %d shards, %s inodes\n",
+	replication := ""
+	if status.ReplicaCount > 0 {
+		replication = fmt.Sprintf(", replica count %d", status.ReplicaCount)
+	}
+	fmt.Fprintf(w, "Metadata:  %d of %d nodes up, %d shards, %s inodes%s\n",
 		controlpb.CountUp(status.MetadataNodes), len(status.MetadataNodes), status.ShardCount,
-		humanize.Comma(int64(usage.GetInodeCount())))
+		humanize.Comma(int64(usage.GetInodeCount())), replication)
 	fmt.Fprintf(w, "Storage:   %d of %d nodes up, %s used, %s available\n",
 		controlpb.CountUp(status.StorageNodes), len(status.StorageNodes), humanize.IBytes(usage.GetUsedBytes()),
 		humanize.IBytes(usage.GetAvailableBytes()))

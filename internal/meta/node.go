@@ -23,6 +23,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/cluster/scope"
 	"github.com/vulcan-fs/vulcan/internal/meta/backup"
 	"github.com/vulcan-fs/vulcan/internal/meta/control"
@@ -33,8 +34,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
-
-const shardsPerInitialMember = 4
 
 // Options configures a Node. The zero value of a tunable selects its default.
 type Options struct {
@@ -234,7 +233,7 @@ func (n *Node) Err() error { return n.host.Err() }
 
 func planInitialLayout(options Options) (*controlpb.MetadataLayout, error) {
 	initialMemberCount := len(options.MetaAddresses)
-	shardCount := cmp.Or(options.ShardCount, shardsPerInitialMember*initialMemberCount)
+	shardCount := cmp.Or(options.ShardCount, placement.PlanShardCount(0, initialMemberCount))
 	replicaCount := 3
 	if initialMemberCount >= 5 {
 		replicaCount = 5

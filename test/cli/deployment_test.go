@@ -154,7 +154,7 @@ func TestDeployFromNothing(t *testing.T) {
 	}
 	d.joinMachine("meta", "meta3")
 	d.startNode("meta", "meta3/meta.toml")
-	d.runCommand("status", "--wait", "2m")
+	require.Contains(t, d.runCommand("status", "--wait", "2m"), " 16 shards", "init plans 50 million files")
 
 	const clientConfig = "compute1/mount.toml"
 	d.joinMachine("client", "compute1")

@@ -136,16 +136,16 @@ func TestRenewReplacesTheKeyOfTheCallerOnly(t *testing.T) {
 
 func TestInitializeClusterNeverReplacesKeys(t *testing.T) {
 	directory := t.TempDir()
-	configs, err := InitializeCluster(directory, []string{"a:7400", "b:7400", "c:7400"})
+	configs, err := InitializeCluster(directory, []string{"a:7400", "b:7400", "c:7400"}, 12)
 	require.NoError(t, err)
 	file, err := config.Load(configs.MetaConfigs[1])
 	require.NoError(t, err)
 	require.Equal(t, "b:7400", file.Address)
 	requirePrivateMode(t, file.AuthorityFile)
 
-	_, err = InitializeCluster(directory, []string{"a:7400"})
+	_, err = InitializeCluster(directory, []string{"a:7400"}, 12)
 	require.ErrorContains(t, err, "already exists")
 	require.NoError(t, os.Remove(configs.AdminConfig))
-	_, err = InitializeCluster(directory, []string{"a:7400"})
+	_, err = InitializeCluster(directory, []string{"a:7400"}, 12)
 	require.ErrorContains(t, err, "another cluster")
 }

@@ -50,7 +50,7 @@ func checkInitialMemberAddress(address string) error {
 // InitializeCluster creates an authority, an administrator and one subdirectory of
 // files per initial metadata node. Those nodes cannot join by token, because
 // no process serves yet.
-func InitializeCluster(directory string, metaAddresses []string) (ClusterConfigs, error) {
+func InitializeCluster(directory string, metaAddresses []string, shardCount int) (ClusterConfigs, error) {
 	if len(metaAddresses) == 0 {
 		return ClusterConfigs{}, errors.New("no metadata address is given")
 	}
@@ -71,6 +71,7 @@ func InitializeCluster(directory string, metaAddresses []string) (ClusterConfigs
 		name := fmt.Sprintf("meta%d", index)
 		host, _, _ := net.SplitHostPort(address)
 		file := applyDefaults(config.File{MetaAddresses: metaAddresses, Address: address}, pki.RoleMeta, host)
+		file.Meta.ShardCount = uint16(shardCount)
 		member, err := NewMember(authority, pki.Principal{Name: name, Role: pki.RoleMeta}, file)
 		if err != nil {
 			return ClusterConfigs{}, err

@@ -81,13 +81,16 @@ func newGroupPlanner(layout *controlpb.MetadataLayout, current health, load *lea
 }
 
 func getTargetGroupSize(layout *controlpb.MetadataLayout) int {
-	activeCount := 0
+	return min(int(layout.GetReplicaCount()), countActiveNodes(layout))
+}
+
+func countActiveNodes(layout *controlpb.MetadataLayout) (activeCount int) {
 	for _, node := range layout.GetNodes() {
 		if node.State == stateActive {
 			activeCount++
 		}
 	}
-	return min(int(layout.GetReplicaCount()), activeCount)
+	return activeCount
 }
 
 func (p *groupPlanner) countGroup(members []uint32, increment int) {
@@ -107,6 +110,9 @@ func (p *groupPlanner) planStep(group int, members []uint32) []uint32 {
 	}
 	if slices.ContainsFunc(members, func(id uint32) bool { return !p.canLead(id) }) {
 		return nil
+	}
+	if len(members) > p.targetSize {
+		return p.dropFollower(members)
 	}
 	if planned := p.balanceReplicas(members); planned != nil {
 		return planned
@@ -153,6 +159,19 @@ func (p *groupPlanner) addMember(members, excluded []uint32) []uint32 {
 		}
 	}
 	return best
+}
+
+// dropFollower returns members without the follower whose removal leaves the most failure
+// domains and, among those, that has the most replicas.
+func (p *groupPlanner) dropFollower(members []uint32) []uint32 {
+	exclude := func(follower uint32) []uint32 {
+		return slices.DeleteFunc(slices.Clone(members), func(id uint32) bool { return id == follower })
+	}
+	return exclude(slices.MaxFunc(members[1:], func(a, b uint32) int {
+		return cmp.Or(
+			cmp.Compare(p.countDomains(exclude(a)), p.countDomains(exclude(b))),
+			cmp.Compare(p.replicaCounts[a], p.replicaCounts[b]))
+	}))
 }
 
 func (p *groupPlanner) countDomains(members []uint32) int {

@@ -76,6 +76,43 @@ func TestGroupsShrinkAfterRemovalAndGrowAgain(t *testing.T) {
 	require.Equal(t, map[uint32]int{1: 13, 2: 13, 4: 13}, rebalanceFully(t, planner.layout, 3).replicaCounts)
 }
 
+func TestGroupsFollowTheReplicaCount(t *testing.T) {
+	layout := newLayout(3, 3)
+	for index, node := range layout.Nodes {
+		node.FailureDomain = "aaaabc"[index : index+1]
+	}
+	for _, replicaCount := range []int{5, 3} {
+		layout.ReplicaCount, layout.ChangedVersion = uint32(replicaCount), 1
+		planner := rebalanceFully(t, layout)
+		layout = planner.layout
+		for _, group := range layout.Groups {
+			require.Len(t, group.NodeIds, replicaCount)
+			require.Equal(t, 3, planner.countDomains(group.NodeIds))
+		}
+	}
+}
+
+func TestGroupKeepsSurplusReplicasWhileAMemberIsDown(t *testing.T) {
+	layout := controlpb.NewMetadataLayout(make([]string, 5), 12, 5)
+	layout.ReplicaCount = 3
+	for _, group := range rebalanceFully(t, layout, 2).layout.Groups {
+		require.Len(t, group.NodeIds, 5)
+	}
+}
+
+func TestEveryNodeLeadsAfterTenfoldGrowth(t *testing.T) {
+	const shardCount, nodeCount = 128, 30
+	for _, replicaCount := range []uint32{3, 5} {
+		layout := controlpb.NewMetadataLayout(make([]string, 3), shardCount, 3)
+		layout.Nodes, layout.ReplicaCount = newLayout(3, nodeCount-3).Nodes, replicaCount
+		planner := rebalanceFully(t, layout)
+		for _, node := range layout.Nodes {
+			require.InDelta(t, shardCount*replicaCount/nodeCount, planner.replicaCounts[node.Id], 1)
+			require.InDelta(t, shardCount/nodeCount, planner.leaderCounts[node.Id], 2)
+		}
+	}
+}
+
 func TestReplicasSpreadOverFailureDomains(t *testing.T) {
 	layout := newLayout(6, 0)
 	for index, node := range layout.Nodes {

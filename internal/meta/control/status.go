@@ -32,6 +32,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 		MetadataNodes:   current.listMetadataNodes(),
 		StorageNodes:    current.listStorageNodes(),
 		ShardCount:      uint32(max(len(current.groups)-1, 0)),
+		ReplicaCount:    current.clusterMap.GetMetadata().GetReplicaCount(),
 		SessionCount:    uint32(len(l.state.listLiveSessions())),
 		Usage:           l.sumUsage(current),
 		Epoch:           uint64(counters.epoch),
@@ -136,7 +137,8 @@ func (p *problemList) checkMetadata(current health) {
 		if report == nil {
 			leaderless = append(leaderless, fmt.Sprint(id))
 		} else if !current.isGroupSettled(id) || current.hasRejoiningMember[id] ||
-			len(report.VoterIds) < getTargetGroupSize(layout) || slices.ContainsFunc(report.VoterIds, isRemoved) {
+			len(report.VoterIds) < getTargetGroupSize(layout) || len(report.VoterIds) > int(layout.ReplicaCount) ||
+			slices.ContainsFunc(report.VoterIds, isRemoved) {
 			unsettled = append(unsettled, fmt.Sprint(id))
 		}
 	}

@@ -84,7 +84,9 @@ type Status struct {
 	Epoch         uint64        `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Horizon       uint64        `protobuf:"varint,11,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The last complete GC cycle, or absent.
-	Cycle         *GCCycle `protobuf:"bytes,12,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	Cycle *GCCycle `protobuf:"bytes,12,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// The configured number of replicas of each Raft group, or 0 from a server before format 6.
+	ReplicaCount  uint32 `protobuf:"varint,13,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *Status) GetCycle() *GCCycle {
 		return x.Cycle
 	}
 	return nil
+}
+
+func (x *Status) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
 }
 
 type Problem struct {
@@ -484,6 +493,87 @@ func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
 	return file_controlpb_admin_proto_rawDescGZIP(), []int{5}
 }
 
+// SetReplicaCountRequest changes the number of replicas of every Raft group. It needs format 6.
+type SetReplicaCountRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaCount  uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReplicaCountRequest) Reset() {
+	*x = SetReplicaCountRequest{}
+	mi := &file_controlpb_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReplicaCountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReplicaCountRequest) ProtoMessage() {}
+
+func (x *SetReplicaCountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReplicaCountRequest.ProtoReflect.Descriptor instead.
+func (*SetReplicaCountRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SetReplicaCountRequest) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+type SetReplicaCountResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReplicaCountResponse) Reset() {
+	*x = SetReplicaCountResponse{}
+	mi := &file_controlpb_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReplicaCountResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReplicaCountResponse) ProtoMessage() {}
+
+func (x *SetReplicaCountResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReplicaCountResponse.ProtoReflect.Descriptor instead.
+func (*SetReplicaCountResponse) Descriptor() ([]byte, []int) {
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{7}
+}
+
 // RevokeNameRequest makes every process refuse the certificates of a name.
 type RevokeNameRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -498,7 +588,7 @@ type RevokeNameRequest struct {
 
 func (x *RevokeNameRequest) Reset() {
 	*x = RevokeNameRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[6]
+	mi := &file_controlpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +600,7 @@ func (x *RevokeNameRequest) String() string {
 func (*RevokeNameRequest) ProtoMessage() {}
 
 func (x *RevokeNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[6]
+	mi := &file_controlpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +613,7 @@ func (x *RevokeNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNameRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNameRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{6}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokeNameRequest) GetName() string {
@@ -555,7 +645,7 @@ type RevokeNameResponse struct {
 
 func (x *RevokeNameResponse) Reset() {
 	*x = RevokeNameResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[7]
+	mi := &file_controlpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +657,7 @@ func (x *RevokeNameResponse) String() string {
 func (*RevokeNameResponse) ProtoMessage() {}
 
 func (x *RevokeNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[7]
+	mi := &file_controlpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +670,7 @@ func (x *RevokeNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNameResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNameResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 // RunGCRequest is one long poll of a manual collection. Without swept_epoch it
@@ -599,7 +689,7 @@ type RunGCRequest struct {
 
 func (x *RunGCRequest) Reset() {
 	*x = RunGCRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[8]
+	mi := &file_controlpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +701,7 @@ func (x *RunGCRequest) String() string {
 func (*RunGCRequest) ProtoMessage() {}
 
 func (x *RunGCRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[8]
+	mi := &file_controlpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +714,7 @@ func (x *RunGCRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunGCRequest.ProtoReflect.Descriptor instead.
 func (*RunGCRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunGCRequest) GetHorizon() uint64 {
@@ -671,7 +761,7 @@ type RunGCResponse struct {
 
 func (x *RunGCResponse) Reset() {
 	*x = RunGCResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[9]
+	mi := &file_controlpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +773,7 @@ func (x *RunGCResponse) String() string {
 func (*RunGCResponse) ProtoMessage() {}
 
 func (x *RunGCResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[9]
+	mi := &file_controlpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +786,7 @@ func (x *RunGCResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunGCResponse.ProtoReflect.Descriptor instead.
 func (*RunGCResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunGCResponse) GetIsDone() bool {
@@ -748,7 +838,7 @@ type AdoptClusterRequest struct {
 
 func (x *AdoptClusterRequest) Reset() {
 	*x = AdoptClusterRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[10]
+	mi := &file_controlpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +850,7 @@ func (x *AdoptClusterRequest) String() string {
 func (*AdoptClusterRequest) ProtoMessage() {}
 
 func (x *AdoptClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[10]
+	mi := &file_controlpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +863,7 @@ func (x *AdoptClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptClusterRequest.ProtoReflect.Descriptor instead.
 func (*AdoptClusterRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdoptClusterRequest) GetMap() *ClusterMap {
@@ -812,7 +902,7 @@ type AdoptClusterResponse struct {
 
 func (x *AdoptClusterResponse) Reset() {
 	*x = AdoptClusterResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[11]
+	mi := &file_controlpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +914,7 @@ func (x *AdoptClusterResponse) String() string {
 func (*AdoptClusterResponse) ProtoMessage() {}
 
 func (x *AdoptClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[11]
+	mi := &file_controlpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +927,7 @@ func (x *AdoptClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptClusterResponse.ProtoReflect.Descriptor instead.
 func (*AdoptClusterResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 // AllowBootstrapRequest lets initial members that have lost their data create the
@@ -850,7 +940,7 @@ type AllowBootstrapRequest struct {
 
 func (x *AllowBootstrapRequest) Reset() {
 	*x = AllowBootstrapRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[12]
+	mi := &file_controlpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +952,7 @@ func (x *AllowBootstrapRequest) String() string {
 func (*AllowBootstrapRequest) ProtoMessage() {}
 
 func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[12]
+	mi := &file_controlpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +965,7 @@ func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapRequest.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type AllowBootstrapResponse struct {
@@ -886,7 +976,7 @@ type AllowBootstrapResponse struct {
 
 func (x *AllowBootstrapResponse) Reset() {
 	*x = AllowBootstrapResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[13]
+	mi := &file_controlpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +988,7 @@ func (x *AllowBootstrapResponse) String() string {
 func (*AllowBootstrapResponse) ProtoMessage() {}
 
 func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[13]
+	mi := &file_controlpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1001,7 @@ func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapResponse.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 var File_controlpb_admin_proto protoreflect.FileDescriptor
@@ -920,7 +1010,7 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15controlpb/admin.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"D\n" +
 	"\x10GetStatusRequest\x120\n" +
-	"\x14requires_new_reports\x18\x01 \x01(\bR\x12requiresNewReports\"\xff\x03\n" +
+	"\x14requires_new_reports\x18\x01 \x01(\bR\x12requiresNewReports\"\xa4\x04\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -937,7 +1027,8 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\v \x01(\x04R\ahorizon\x12-\n" +
-	"\x05cycle\x18\f \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"b\n" +
+	"\x05cycle\x18\f \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\x12#\n" +
+	"\rreplica_count\x18\r \x01(\rR\freplicaCount\"b\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1d\n" +
@@ -961,7 +1052,10 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.vulcan.control.NodeStateR\x05state\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x16\n" +
-	"\x14SetNodeStateResponse\"i\n" +
+	"\x14SetNodeStateResponse\"=\n" +
+	"\x16SetReplicaCountRequest\x12#\n" +
+	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\"\x19\n" +
+	"\x17SetReplicaCountResponse\"i\n" +
 	"\x11RevokeNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\rmust_be_known\x18\x02 \x01(\bR\vmustBeKnown\x12\x1c\n" +
@@ -1005,38 +1099,40 @@ func file_controlpb_admin_proto_rawDescGZIP() []byte {
 	return file_controlpb_admin_proto_rawDescData
 }
 
-var file_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_controlpb_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),       // 0: vulcan.control.GetStatusRequest
-	(*Status)(nil),                 // 1: vulcan.control.Status
-	(*Problem)(nil),                // 2: vulcan.control.Problem
-	(*NodeStatus)(nil),             // 3: vulcan.control.NodeStatus
-	(*SetNodeStateRequest)(nil),    // 4: vulcan.control.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 5: vulcan.control.SetNodeStateResponse
-	(*RevokeNameRequest)(nil),      // 6: vulcan.control.RevokeNameRequest
-	(*RevokeNameResponse)(nil),     // 7: vulcan.control.RevokeNameResponse
-	(*RunGCRequest)(nil),           // 8: vulcan.control.RunGCRequest
-	(*RunGCResponse)(nil),          // 9: vulcan.control.RunGCResponse
-	(*AdoptClusterRequest)(nil),    // 10: vulcan.control.AdoptClusterRequest
-	(*AdoptClusterResponse)(nil),   // 11: vulcan.control.AdoptClusterResponse
-	(*AllowBootstrapRequest)(nil),  // 12: vulcan.control.AllowBootstrapRequest
-	(*AllowBootstrapResponse)(nil), // 13: vulcan.control.AllowBootstrapResponse
-	(*Usage)(nil),                  // 14: vulcan.control.Usage
-	(*GCCycle)(nil),                // 15: vulcan.control.GCCycle
-	(NodeState)(0),                 // 16: vulcan.control.NodeState
-	(*StorageReport)(nil),          // 17: vulcan.control.StorageReport
-	(*ClusterMap)(nil),             // 18: vulcan.control.ClusterMap
+	(*GetStatusRequest)(nil),        // 0: vulcan.control.GetStatusRequest
+	(*Status)(nil),                  // 1: vulcan.control.Status
+	(*Problem)(nil),                 // 2: vulcan.control.Problem
+	(*NodeStatus)(nil),              // 3: vulcan.control.NodeStatus
+	(*SetNodeStateRequest)(nil),     // 4: vulcan.control.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),    // 5: vulcan.control.SetNodeStateResponse
+	(*SetReplicaCountRequest)(nil),  // 6: vulcan.control.SetReplicaCountRequest
+	(*SetReplicaCountResponse)(nil), // 7: vulcan.control.SetReplicaCountResponse
+	(*RevokeNameRequest)(nil),       // 8: vulcan.control.RevokeNameRequest
+	(*RevokeNameResponse)(nil),      // 9: vulcan.control.RevokeNameResponse
+	(*RunGCRequest)(nil),            // 10: vulcan.control.RunGCRequest
+	(*RunGCResponse)(nil),           // 11: vulcan.control.RunGCResponse
+	(*AdoptClusterRequest)(nil),     // 12: vulcan.control.AdoptClusterRequest
+	(*AdoptClusterResponse)(nil),    // 13: vulcan.control.AdoptClusterResponse
+	(*AllowBootstrapRequest)(nil),   // 14: vulcan.control.AllowBootstrapRequest
+	(*AllowBootstrapResponse)(nil),  // 15: vulcan.control.AllowBootstrapResponse
+	(*Usage)(nil),                   // 16: vulcan.control.Usage
+	(*GCCycle)(nil),                 // 17: vulcan.control.GCCycle
+	(NodeState)(0),                  // 18: vulcan.control.NodeState
+	(*StorageReport)(nil),           // 19: vulcan.control.StorageReport
+	(*ClusterMap)(nil),              // 20: vulcan.control.ClusterMap
 }
 var file_controlpb_admin_proto_depIdxs = []int32{
 	2,  // 0: vulcan.control.Status.problems:type_name -> vulcan.control.Problem
 	3,  // 1: vulcan.control.Status.metadata_nodes:type_name -> vulcan.control.NodeStatus
 	3,  // 2: vulcan.control.Status.storage_nodes:type_name -> vulcan.control.NodeStatus
-	14, // 3: vulcan.control.Status.usage:type_name -> vulcan.control.Usage
-	15, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
-	16, // 5: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
-	17, // 6: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
-	16, // 7: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
-	18, // 8: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
+	16, // 3: vulcan.control.Status.usage:type_name -> vulcan.control.Usage
+	17, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
+	18, // 5: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
+	19, // 6: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
+	18, // 7: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
+	20, // 8: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1052,14 +1148,14 @@ func file_controlpb_admin_proto_init() {
 	file_controlpb_control_proto_init()
 	file_controlpb_gc_proto_init()
 	file_controlpb_map_proto_init()
-	file_controlpb_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_controlpb_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_admin_proto_rawDesc), len(file_controlpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

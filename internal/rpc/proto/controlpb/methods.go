@@ -39,6 +39,10 @@ var (
 
 	GetStatus    = rpc.NewMethod[GetStatusRequest, Status](420, "control.GetStatus", allRoles)
 	SetNodeState = rpc.NewMethod[SetNodeStateRequest, SetNodeStateResponse](421, "control.SetNodeState", pki.RoleAdmin)
+
+	SetReplicaCount = rpc.NewMethod[SetReplicaCountRequest, SetReplicaCountResponse](
+		473, "control.SetReplicaCount", pki.RoleAdmin)
+
 	RevokeName   = rpc.NewMethod[RevokeNameRequest, RevokeNameResponse](422, "control.RevokeName", pki.RoleAdmin)
 	RunGC        = rpc.NewMethod[RunGCRequest, RunGCResponse](423, "control.RunGC", pki.RoleAdmin)
 	AdoptCluster = rpc.NewMethod[AdoptClusterRequest, AdoptClusterResponse](424, "control.AdoptCluster", pki.RoleAdmin)
