@@ -139,13 +139,17 @@ func runServer(ctx context.Context, file *config.File, role pki.Role, start func
 		p.serve(listener)
 		var failure error
 		replaced := make(chan error, 1)
-		if metaNode, isMeta := node.(*meta.Node); isMeta {
+		metaNode, isMeta := node.(*meta.Node)
+		if isMeta {
 			watchCtx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			go func() { replaced <- p.waitForReplacement(watchCtx, metaNode) }()
 		}
 		select {
 		case <-ctx.Done():
+			if isMeta {
+				metaNode.HandOverLeaderships()
+			}
 		case failure = <-replaced:
 		case <-node.Done():
 			if failure = node.Err(); errors.Is(failure, controlclient.ErrRegistrationExpired) {

@@ -27,6 +27,10 @@ func runScenario(t *testing.T, arguments string) {
 // briefToleratedFaults are the tolerated faults that do not wait for status, so that several fit into a short run.
 const briefToleratedFaults = "kill,pause,partition,one-way,depose,drain,empty-disk,old-disk,bit-flip,truncation"
 
+func TestRollingRestartFailsNoCall(t *testing.T) {
+	runScenario(t, "random --duration 0 --faults rolling-restart")
+}
+
 func TestToleratedFaultsFailNoCall(t *testing.T) {
 	runScenario(t, "random --duration 25s --faults "+briefToleratedFaults)
 }

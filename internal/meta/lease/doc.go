@@ -14,8 +14,8 @@
 //   - A key is granted only if no revocation of it overlapped the read of its value, and no
 //     intent can change that value. The resolution of an intent therefore recalls nothing,
 //     except that an abort recalls the inodes whose times it restores.
-//   - A new leader changes no key for one duration, and then knows every short lease.
-//   - A long lease covers only an inode whose ctime is at most the logged stable ctime, or a key
+//   - A new leader changes no key for the logged duration, and then knows every short lease.
+//   - A long lease covers only an inode within the logged stable ctime and filter, or a key
 //     whose hash is logged as popular. A new leader waits the long duration for those only.
 //
 // The package starts no goroutine and reads no clock except through Runtime, so the

@@ -3,6 +3,7 @@ package lease
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -63,7 +64,9 @@ func NewLeader(options Options) *Leader {
 		runtime: options.Runtime, duration: options.Duration, notifyHolder: options.NotifyHolder,
 		contentionPeriod: cmp.Or(options.ContentionPeriod, defaultContentionPeriod),
 		holders:          make(map[HolderID]*holder), records: make(map[leasepb.Key]*keyRecord),
-		popular: popularKeys{expiries: make(map[uint32]time.Duration)},
+		grantedDuration: options.Duration,
+		stable:          stableInodes{recorded: make(map[ids.Inode]bool), refused: make(map[ids.Inode]bool)},
+		popular:         popularKeys{expiries: make(map[uint32]time.Duration)},
 	}}
 	if l.isFormatSupported() {
 		duration := time.Duration(options.Machine.GetShardRecord().LeaseDurationNs)
@@ -172,9 +175,9 @@ func (l *Leader) ObserveResult(result *namespace.Result) {
 	}
 }
 
-// RunMaintenance frees expired state, and starts or stops long leases. Calls must not overlap.
+// RunMaintenance frees expired state, starts or stops long leases, and prepares a transfer. Calls must not overlap.
 func (l *Leader) RunMaintenance(ctx context.Context) error {
 	l.removeExpired()
 	l.activeHolderCount.Store(int32(l.countActiveHolders()))
-	return l.updateLongLeases(ctx)
+	return errors.Join(l.updateLongLeases(ctx), l.updateShortLeases(ctx))
 }

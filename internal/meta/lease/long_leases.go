@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -54,6 +55,7 @@ func isStable(ctimeNs, stableCtimeNs int64) bool {
 // inheritedLongLeases describes the long leases of earlier terms.
 type inheritedLongLeases struct {
 	stableCtimeNs    int64
+	stableKeys       *shardpb.KeyFilter
 	popularKeyHashes []uint32
 	expiry           time.Duration
 }
@@ -63,7 +65,8 @@ func (l *Leader) findInheritedLongLeases() inheritedLongLeases {
 	suspendedAt := time.Duration(l.options.Suspension.suspendedAt.Load())
 	return inheritedLongLeases{
 		stableCtimeNs: logged.GetStableCtimeNs(), popularKeyHashes: logged.GetPopularKeyHashes(),
-		expiry: cmp.Or(suspendedAt, l.runtime.ReadMonotonicClock()) + time.Duration(logged.GetDurationNs()),
+		stableKeys: logged.GetStableKeys(),
+		expiry:     cmp.Or(suspendedAt, l.runtime.ReadMonotonicClock()) + time.Duration(logged.GetDurationNs()),
 	}
 }
 
@@ -73,6 +76,9 @@ func (l *Leader) waitForInheritedLongLeases(ctx context.Context, keys []leasepb.
 	mayBeLeased := func(key leasepb.Key) bool {
 		if containsKeyHash(l.inherited.popularKeyHashes, key) {
 			return true
+		}
+		if !matchesStableKey(l.inherited.stableKeys, key.Inode) {
+			return false
 		}
 		inode, err := l.newReader().ReadInode(key.Inode)
 		if err != nil {
@@ -102,21 +108,25 @@ func (l *Leader) updateLongLeases(ctx context.Context) error {
 	if latest := l.runtime.Now() - int64(period); latest > stableCtimeNs+int64(period/stableCtimeSteps) {
 		stableCtimeNs = latest
 	}
+	var stableKeys *shardpb.KeyFilter
+	if shouldGrant && version.Format(l.options.Machine.GetShardRecord().GetFormatVersion()) >= version.Format6 {
+		stableKeys = l.buildStableFilter()
+	}
 	switch {
 	case shouldGrant && (!logged.GetIsGranting() || stableCtimeNs != logged.StableCtimeNs ||
-		!slices.Equal(hashes, logged.PopularKeyHashes)):
+		!slices.Equal(hashes, logged.PopularKeyHashes) || !stableKeys.EqualVT(logged.StableKeys)):
 		return l.logLongLeases(ctx, &shardpb.LongLeases{
-			StableCtimeNs: stableCtimeNs, PopularKeyHashes: hashes, IsGranting: true,
+			StableCtimeNs: stableCtimeNs, PopularKeyHashes: hashes, StableKeys: stableKeys, IsGranting: true,
 			DurationNs: max(int64(LongDurationFactor*l.duration), logged.GetDurationNs()),
 		})
 	case shouldGrant:
 		// A key may have become popular again while its hash was still logged.
 		l.markLoggedKeys(hashes)
 	case logged.GetIsGranting():
-		l.setStableCtime(0)
+		l.suspendLongLeases()
 		return l.logLongLeases(ctx, &shardpb.LongLeases{
 			StableCtimeNs: logged.StableCtimeNs, PopularKeyHashes: logged.PopularKeyHashes,
-			DurationNs: logged.DurationNs,
+			StableKeys: logged.StableKeys, DurationNs: logged.DurationNs,
 		})
 	case logged.GetDurationNs() > 0 && now >= l.findInheritedLongLeases().expiry:
 		return l.logLongLeases(ctx, &shardpb.LongLeases{StableCtimeNs: logged.StableCtimeNs})
@@ -131,13 +141,19 @@ func (l *Leader) logLongLeases(ctx context.Context, record *shardpb.LongLeases) 
 	}
 	if result.Err == nil && record.IsGranting {
 		l.markLoggedKeys(record.PopularKeyHashes)
-		l.setStableCtime(record.StableCtimeNs)
+		l.allowLongLeases(record)
 	}
 	return result.Err
 }
 
-func (t *table) setStableCtime(ctimeNs int64) {
+func (t *table) allowLongLeases(logged *shardpb.LongLeases) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.stableCtimeNs = ctimeNs
+	t.stableCtimeNs, t.stable.grantable = logged.StableCtimeNs, logged.StableKeys
+}
+
+func (t *table) suspendLongLeases() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stableCtimeNs = 0
 }

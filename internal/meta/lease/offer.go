@@ -169,7 +169,7 @@ func (l *Leader) grantValues(
 	if len(h.recalls) >= maxUnacknowledgedRecalls {
 		return update
 	}
-	h.expiry, update.DurationNs = now+l.duration, int64(l.duration)
+	h.expiry, update.DurationNs = max(h.expiry, now+l.grantedDuration), int64(l.grantedDuration)
 	if duration := LongDurationFactor * l.duration; l.stableCtimeNs != 0 {
 		h.longExpiry, update.LongDurationNs, update.StableCtimeNs = now+duration, int64(duration), l.stableCtimeNs
 	}

@@ -22,7 +22,7 @@ const (
 )
 
 // popularKeys has the popular path keys of a table, whose mu guards it. Their records are broadcast,
-// so each recall of one reaches all holders, and ends its popularity.
+// so each recall of one reaches all its holders, and ends its popularity.
 type popularKeys struct {
 	// records is in the order of addition.
 	records []*keyRecord
@@ -58,7 +58,8 @@ func (t *table) addPopularKeyLocked(key leasepb.Key, now time.Duration) {
 		t.popular.refusedCount++
 	default:
 		record := t.getRecordLocked(key)
-		record.holders, record.isBroadcast, record.popularity.addedAt = nil, true, now
+		t.makeBroadcastLocked(record)
+		record.popularity.addedAt = now
 		record.moveToQueue(&t.broadcast)
 		t.popular.records = append(t.popular.records, record)
 	}

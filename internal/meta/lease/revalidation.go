@@ -65,7 +65,8 @@ func (o *offer) grantUnchangedLocked(lease heldLease) (granted []uint64) {
 	t := o.table
 	now := t.runtime.ReadMonotonicClock()
 	for _, inode := range o.unchangedInodes {
-		if t.isReadCurrentLocked(o.start, leasepb.MakeStateKey(inode.number), now) {
+		if t.isReadCurrentLocked(o.start, leasepb.MakeStateKey(inode.number), now) &&
+			t.stable.requestGrant(inode.number) {
 			t.addLeaseLocked(leasepb.MakeStableKey(inode.number), lease).attributeHash = inode.attributeHash
 			granted = append(granted, uint64(inode.number))
 		}

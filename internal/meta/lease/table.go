@@ -3,6 +3,7 @@ package lease
 import (
 	"container/list"
 	"math"
+	"math/big"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,8 +15,7 @@ import (
 const (
 	// maxLeasedKeys bounds each of a table's two queues of leased keys to about 40 MiB.
 	maxLeasedKeys = 1 << 17
-	// A key with more than maxListedHolders holders is recalled from all of the shard's
-	// holders, so that the table's size does not grow with keys times clients.
+	// A key with more than maxListedHolders holders is broadcast: it has a bitmap instead of a list.
 	maxListedHolders        = 32
 	stripeCount             = 1 << 12
 	defaultContentionPeriod = 5 * time.Second
@@ -41,6 +41,9 @@ type table struct {
 	// releasedAt has, by the hash of a key, releaseCount at the end of its latest
 	// revocation. A collision only refuses a grant.
 	releasedAt [stripeCount]uint64
+	// grantedDuration is below duration before a transfer. Only RunMaintenance changes it.
+	grantedDuration time.Duration
+	stable          stableInodes
 	// stableCtimeNs is the logged bound for long leases, or 0 while none is granted or extended.
 	stableCtimeNs int64
 	// medianRecallLatency is an estimate over all holders, or 0 before the first recall.
@@ -56,9 +59,10 @@ type table struct {
 type keyRecord struct {
 	key     leasepb.Key
 	holders []heldLease
-	// isBroadcast means that any holder may have the lease. holders is then empty.
-	isBroadcast bool
-	popularity  popularity
+	// isBroadcast means that holders is empty, and that those in holderBitmap may have the lease, or all if it is nil.
+	isBroadcast  bool
+	holderBitmap *big.Int
+	popularity   popularity
 	// contentsRequestCount is the number of grants of contents since the last recall, prefetches excluded.
 	contentsRequestCount int
 	// attributeHash, if not 0, belongs to the inode of a stable key that was revalidated and not recalled since.
@@ -75,7 +79,7 @@ type keyRecord struct {
 	// readTimes is set for a reader key. It is needed until readTimesExpiry even without holders.
 	readTimes       readTimes
 	readTimesExpiry time.Duration
-	// removedHolderUseTime is the latest holder.lastUseTime of those that addHolder has dropped.
+	// removedHolderUseTime is the latest holder.lastUseTime of those that addHolderLocked has dropped.
 	removedHolderUseTime time.Duration
 	// element is the record's position in queue, which is one of the table's or nil.
 	queue   *list.List
@@ -90,7 +94,7 @@ type heldLease struct {
 	mutationCount uint64
 }
 
-func (r *keyRecord) addHolder(lease heldLease) {
+func (t *table) addHolderLocked(r *keyRecord, lease heldLease) {
 	r.holders = slices.DeleteFunc(r.holders, func(other heldLease) bool {
 		if other.holder == lease.holder {
 			lease.mutationCount = max(lease.mutationCount, other.mutationCount)
@@ -99,7 +103,8 @@ func (r *keyRecord) addHolder(lease heldLease) {
 		return other.holder == lease.holder || other.holder.isRemoved
 	})
 	if r.isBroadcast || len(r.holders) == maxListedHolders {
-		r.holders, r.isBroadcast = nil, true
+		t.makeBroadcastLocked(r)
+		r.setHolderBit(lease.holder)
 	} else {
 		r.holders = append(r.holders, lease)
 	}
@@ -169,6 +174,9 @@ func (t *table) getRecordLocked(key leasepb.Key) *keyRecord {
 	if record == nil {
 		record = &keyRecord{key: key}
 		t.records[key] = record
+		if key.Kind == leasepb.KindStable {
+			t.stable.recorded[key.Inode] = true
+		}
 	}
 	return record
 }
@@ -208,7 +216,8 @@ func (t *table) grantLocked(
 		return false, false
 	}
 	// Every change of the ctime revokes the state key.
-	isLong = isStable(ctimeNs, t.stableCtimeNs) && t.isReadCurrentLocked(start, leasepb.MakeStateKey(key.Inode), now)
+	isLong = isStable(ctimeNs, t.stableCtimeNs) &&
+		t.isReadCurrentLocked(start, leasepb.MakeStateKey(key.Inode), now) && t.stable.requestGrant(key.Inode)
 	if isLong {
 		key = leasepb.MakeStableKey(key.Inode)
 	}
@@ -218,7 +227,7 @@ func (t *table) grantLocked(
 
 func (t *table) addLeaseLocked(key leasepb.Key, lease heldLease) *keyRecord {
 	record := t.getRecordLocked(key)
-	if record.addHolder(lease); record.isBroadcast {
+	if t.addHolderLocked(record, lease); record.isBroadcast {
 		record.moveToQueue(&t.broadcast)
 	} else {
 		record.moveToQueue(&t.leased)
@@ -242,9 +251,10 @@ func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now
 	leases, isLong := record.holders, record.key.Kind == leasepb.KindStable || record.popularity.isLogged
 	if record.isBroadcast {
 		t.removePopularKeyLocked(record, now)
-		for _, h := range t.listHoldersLocked() {
+		for _, h := range t.listBroadcastHoldersLocked(record) {
 			leases = append(leases, heldLease{holder: h, mutationCount: math.MaxUint64})
 		}
+		record.holderBitmap, record.removedHolderUseTime = nil, t.removedHolderUseTime
 	}
 	record.holders, record.isBroadcast, record.attributeHash, record.contentsRequestCount = nil, false, 0, 0
 	if len(leases) == 0 {
@@ -276,6 +286,9 @@ func (t *table) retireLocked(record *keyRecord, now time.Duration) {
 	default:
 		record.moveToQueue(nil)
 		delete(t.records, record.key)
+		if record.key.Kind == leasepb.KindStable {
+			delete(t.stable.recorded, record.key.Inode)
+		}
 	}
 }
 

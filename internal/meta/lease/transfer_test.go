@@ -8,11 +8,13 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
+const transferDuration = lease.DefaultDuration / 4
+
 func TestN5PlannedTransferLeavesNoLongLease(t *testing.T) {
-	require.True(t, newFixture(t, version.NewestFormat).PrepareTransfer())
 	f := newFixture(t, version.NewestFormat)
 	commit := &namespacepb.Commit{Inode: f.startLongLeases()}
 	start := f.cluster.ReadMonotonicClock()
@@ -22,5 +24,41 @@ func TestN5PlannedTransferLeavesNoLongLease(t *testing.T) {
 	}
 	require.Equal(t, longDuration+time.Second, f.cluster.ReadMonotonicClock()-start)
 	f.startTerm()
-	require.Equal(t, lease.DefaultDuration, f.measureMutation(commit))
+	require.Equal(t, transferDuration, f.measureMutation(commit))
+}
+
+// extendLeases returns the duration of the holder's short leases.
+func (f *fixture) extendLeases(holder uint64) time.Duration {
+	update, err := f.Extend(&leasepb.ExtendRequest{Lease: &namespacepb.LeaseRequest{Holder: holder}})
+	require.NoError(f, err)
+	return time.Duration(update.DurationNs)
+}
+
+func TestN5TransferWaitsForFullLengthLeases(t *testing.T) {
+	for _, isInherited := range []bool{false, true} {
+		f := newFixture(t, version.NewestFormat)
+		expiry := f.cluster.ReadMonotonicClock() + f.extendLeases(1)
+		if isInherited {
+			f.startTerm()
+		}
+		require.False(t, f.PrepareTransfer())
+		require.NoError(t, f.RunMaintenance(t.Context()))
+		require.True(t, f.PrepareTransfer())
+		require.Equal(t, expiry, f.cluster.ReadMonotonicClock())
+		require.Equal(t, transferDuration, f.extendLeases(1))
+		f.startTerm()
+		require.Equal(t, transferDuration, f.measureMutation(newCreate("file")))
+		require.Equal(t, lease.DefaultDuration, f.extendLeases(1))
+	}
+}
+
+func TestN5AbandonedTransferRestoresTheLoggedDuration(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	f.PrepareTransfer()
+	require.NoError(t, f.RunMaintenance(t.Context()))
+	f.cluster.AdvanceClock(time.Minute)
+	require.NoError(t, f.RunMaintenance(t.Context()))
+	require.Equal(t, lease.DefaultDuration, f.extendLeases(1))
+	f.startTerm()
+	require.Equal(t, lease.DefaultDuration, f.measureMutation(newCreate("file")))
 }

@@ -76,7 +76,7 @@ func (r *replica) tickElectionTimer() {
 		assertSuccess(r.raft.ForgetLeader())
 	}
 	timeoutTicks := r.election.timeoutTicks
-	if r.node.isReplicaImpaired(r.id) {
+	if r.node.isReplicaImpaired(r.id) || r.node.isStopping {
 		timeoutTicks *= impairedElectionFactor
 	}
 	switch {

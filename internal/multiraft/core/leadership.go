@@ -232,6 +232,9 @@ func (r *replica) getCatchUpIndex() uint64 {
 // 0: the preferred leader, or any member if this node is not one. A leader needs space for
 // the marks of GC, so a member leaves the group to one with an emptier disk, and to none with a fuller one.
 func (r *replica) chooseSuccessor() uint64 {
+	if r.node.isStopping {
+		return r.chooseHandoverTarget()
+	}
 	isMember := findMember(r.configuration, getNodeOf(r.id)) != nil
 	if isMember && (r.node.tickCount-r.leadership.startTick < minTermTicks ||
 		slices.Contains(r.node.options.StickyGroups, r.group.id)) {
@@ -242,9 +245,9 @@ func (r *replica) chooseSuccessor() uint64 {
 		if isMember && (fullness > r.node.fullness || fullness == r.node.fullness && index > 0) {
 			continue
 		}
-		for _, f := range r.leadership.followers {
-			if getNodeOf(f.id) == ids.NodeID(member.Node) && !f.isLearner && f.caughtUpTicks >= stableTicks &&
-				!r.node.peerNodes[getNodeOf(f.id)].isStalled && !r.node.isReplicaImpaired(f.id) {
+		for _, f := range r.listRemainingVoters() {
+			if getNodeOf(f.id) == ids.NodeID(member.Node) && f.caughtUpTicks >= stableTicks &&
+				!r.node.isReplicaImpaired(f.id) {
 				return f.id
 			}
 		}

@@ -101,6 +101,7 @@ type Node struct {
 
 	impairedNodes []ids.NodeID
 	isShortOfCPU  bool
+	isStopping    bool
 }
 
 // Tick advances the node's clock by one heartbeat interval. A driver that falls

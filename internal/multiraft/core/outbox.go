@@ -75,6 +75,7 @@ func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
 	}
 	earlier.Sequence, earlier.Tick, earlier.EchoTick = later.Sequence, later.Tick, later.EchoTick
 	earlier.CreationIds, earlier.IsStalled, earlier.Fullness = later.CreationIds, later.IsStalled, later.Fullness
+	earlier.IsStopping = later.IsStopping
 	earlier.Messages, earlier.Notices = append(earlier.Messages, later.Messages...),
 		append(earlier.Notices, later.Notices...)
 	earlier.ReadQueries = append(earlier.ReadQueries, later.ReadQueries...)
@@ -86,6 +87,7 @@ func (node *Node) addSenderFields(envelope *multiraftpb.Envelope) *multiraftpb.E
 	envelope.ClusterId, envelope.DiskId, envelope.Address = node.identity.ClusterId,
 		node.identity.DiskId, node.options.Address
 	envelope.Node, envelope.IsStalled, envelope.Fullness = node.identity.Node, node.isStalled, uint32(node.fullness)
+	envelope.IsStopping = node.isStopping
 	envelope.BootId, envelope.BootSequence, envelope.Sequence = node.boot.id,
 		node.boot.sequence, node.writer.durableSequence
 	envelope.StartId, envelope.CreationIds, envelope.RetiredIdCount = node.boot.startID,

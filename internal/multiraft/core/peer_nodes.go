@@ -24,6 +24,7 @@ type peerNode struct {
 	address     string
 	receiveTick uint64
 	isStalled   bool
+	isStopping  bool
 	fullness    Fullness
 	// admittedBootID is 0 if the node was refused, because its disk is out of date.
 	admittedBootID uint64
@@ -45,7 +46,8 @@ func (node *Node) recordPeerNode(envelope *multiraftpb.Envelope) bool {
 		return false
 	}
 	node.peerNodes[id] = peerNode{
-		envelope.Address, node.tickCount, envelope.IsStalled, Fullness(envelope.Fullness), envelope.BootId,
+		envelope.Address, node.tickCount, envelope.IsStalled, envelope.IsStopping,
+		Fullness(envelope.Fullness), envelope.BootId,
 	}
 	return true
 }

@@ -55,6 +55,8 @@ var faults = map[string]fault{
 	"hung-disk":     {isTolerated: true, losesCopies: true, needsLoopDisks: true, inject: (*session).hangDisks},
 	"full-disk":     {isTolerated: true, losesCopies: true, needsLoopDisks: true, inject: (*session).fillThreeDisks},
 
+	"rolling-restart": {isTolerated: true, inject: (*session).restartMetadataNodesInTurn},
+
 	"cut-link":     {isTolerated: true, inject: (*session).cutOneLink},
 	"packet-loss":  {isTolerated: true, inject: (*session).losePackets},
 	"slow-link":    {inject: (*session).slowOneLink},

@@ -21,13 +21,7 @@ func (s *session) upgradeServers() error {
 	servers := s.ListServers()
 	runLoad := func() error { return testbed.Sleep(s.ctx, s.options.Duration/time.Duration(len(servers)+1)) }
 	for _, node := range servers {
-		err := runSteps(
-			runLoad,
-			func() error { return s.Down([]testbed.Node{node}) },
-			func() error { return s.StartStoppedNodes(s.ctx) },
-			s.CheckNodes,
-		)
-		if err != nil {
+		if err := runSteps(runLoad, func() error { return s.restartServer(node) }); err != nil {
 			return err
 		}
 	}

@@ -114,7 +114,7 @@ func (s *leaseScenario) run() {
 			client.process.Go(func() { s.runThread(thread, index > 0) })
 		}
 	}
-	s.InjectFaults(faultPeriod, s.pauseClient, s.pauseClient, s.pauseClient)
+	s.InjectFaults(faultPeriod, s.pauseClient, s.pauseClient, s.pauseClient, s.RestartNodeAfterHandover)
 	s.isEnding = true
 	w.Requiref(w.WaitUntil(time.Minute, func() bool { return s.activeCount == 0 }), "a client's call did not end")
 }

@@ -79,3 +79,8 @@ func (l *shardLeader) logLeaseDuration(ctx context.Context) (err error) {
 	}
 	return err
 }
+
+// PrepareTransfer implements raftcluster.TransferPreparer.
+func (s *shardReplica) PrepareTransfer() (isReady bool) {
+	return s.leader == nil || s.leader.ctx.Err() != nil || s.leader.Leases.PrepareTransfer()
+}

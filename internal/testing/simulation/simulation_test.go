@@ -65,6 +65,7 @@ var (
 			"grant", "long grant", "lookup from a lease", "listing from a lease", "revalidated inode", "paused holder",
 			"wait for a recall", "wait for an unresponsive holder", "mutation with an unknown outcome",
 			"long grant of a popular key", "batched extension", "lookup from a lease that expired during its wait",
+			"complete handover",
 		}, transactionEvents...),
 	}
 )

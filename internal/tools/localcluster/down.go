@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// stopTimeout is how long a node has to exit after each signal.
-const stopTimeout = 10 * time.Second
+// stopTimeout is how long a node has to exit after each signal. A metadata node's handover takes up to 18 s.
+const stopTimeout = 20 * time.Second
 
 // Down unmounts and stops nodes, and keeps their data. Mounts stop first, so
 // that they can still save and close their sessions.

@@ -1442,9 +1442,11 @@ type Envelope struct {
 	// A write to the sender's disk is overdue.
 	IsStalled bool `protobuf:"varint,19,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	// The core.Fullness of the sender's disk.
-	Fullness uint32     `protobuf:"varint,20,opt,name=fullness,proto3" json:"fullness,omitempty"`
-	Messages []*Message `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
-	Notices  []*Notice  `protobuf:"bytes,8,rep,name=notices,proto3" json:"notices,omitempty"`
+	Fullness uint32 `protobuf:"varint,20,opt,name=fullness,proto3" json:"fullness,omitempty"`
+	// The sender is about to stop, and should get no leadership. A receiver may ignore this.
+	IsStopping bool       `protobuf:"varint,22,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	Messages   []*Message `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
+	Notices    []*Notice  `protobuf:"bytes,8,rep,name=notices,proto3" json:"notices,omitempty"`
 	// Requests a ProbeReply.
 	IsProbe           bool         `protobuf:"varint,9,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	ProbeReply        *ProbeReply  `protobuf:"bytes,10,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
@@ -1587,6 +1589,13 @@ func (x *Envelope) GetFullness() uint32 {
 		return x.Fullness
 	}
 	return 0
+}
+
+func (x *Envelope) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
 }
 
 func (x *Envelope) GetMessages() []*Message {
@@ -2382,7 +2391,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\bround_id\x18\x05 \x01(\x06R\aroundId\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\xff\x05\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\xa0\x06\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -2400,7 +2409,9 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x04node\x18\x12 \x01(\rR\x04node\x12\x1d\n" +
 	"\n" +
 	"is_stalled\x18\x13 \x01(\bR\tisStalled\x12\x1a\n" +
-	"\bfullness\x18\x14 \x01(\rR\bfullness\x120\n" +
+	"\bfullness\x18\x14 \x01(\rR\bfullness\x12\x1f\n" +
+	"\vis_stopping\x18\x16 \x01(\bR\n" +
+	"isStopping\x120\n" +
 	"\bmessages\x18\a \x03(\v2\x14.multiraftpb.MessageR\bmessages\x12-\n" +
 	"\anotices\x18\b \x03(\v2\x13.multiraftpb.NoticeR\anotices\x12\x19\n" +
 	"\bis_probe\x18\t \x01(\bR\aisProbe\x128\n" +

@@ -493,6 +493,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Node = m.Node
 	r.IsStalled = m.IsStalled
 	r.Fullness = m.Fullness
+	r.IsStopping = m.IsStopping
 	r.IsProbe = m.IsProbe
 	r.ProbeReply = m.ProbeReply.CloneVT()
 	if rhs := m.CreationIds; rhs != nil {
@@ -1626,6 +1627,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 				return false
 			}
 		}
+	}
+	if this.IsStopping != that.IsStopping {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3170,6 +3174,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStopping {
+		i--
+		if m.IsStopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Boots) > 0 {
 		for iNdEx := len(m.Boots) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Boots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4461,6 +4477,9 @@ func (m *Envelope) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsStopping {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8200,6 +8219,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStopping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -245,8 +245,10 @@ type LongLeases struct {
 	IsGranting bool `protobuf:"varint,3,opt,name=is_granting,json=isGranting,proto3" json:"is_granting,omitempty"`
 	// The sorted results of leasepb.Key.Hash.
 	PopularKeyHashes []uint32 `protobuf:"fixed32,4,rep,packed,name=popular_key_hashes,json=popularKeyHashes,proto3" json:"popular_key_hashes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From format 6. If present, stable_ctime_ns applies only to the inodes whose stable keys it matches.
+	StableKeys    *KeyFilter `protobuf:"bytes,5,opt,name=stable_keys,json=stableKeys,proto3" json:"stable_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LongLeases) Reset() {
@@ -307,6 +309,58 @@ func (x *LongLeases) GetPopularKeyHashes() []uint32 {
 	return nil
 }
 
+func (x *LongLeases) GetStableKeys() *KeyFilter {
+	if x != nil {
+		return x.StableKeys
+	}
+	return nil
+}
+
+type KeyFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sorted results of leasepb.Key.Hash.
+	Hashes        []uint32 `protobuf:"fixed32,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyFilter) Reset() {
+	*x = KeyFilter{}
+	mi := &file_shardpb_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyFilter) ProtoMessage() {}
+
+func (x *KeyFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyFilter.ProtoReflect.Descriptor instead.
+func (*KeyFilter) Descriptor() ([]byte, []int) {
+	return file_shardpb_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeyFilter) GetHashes() []uint32 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 // HistoryClock dates the changes of a shard in the order of its log, from format 5.
 type HistoryClock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -320,7 +374,7 @@ type HistoryClock struct {
 
 func (x *HistoryClock) Reset() {
 	*x = HistoryClock{}
-	mi := &file_shardpb_records_proto_msgTypes[2]
+	mi := &file_shardpb_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +386,7 @@ func (x *HistoryClock) String() string {
 func (*HistoryClock) ProtoMessage() {}
 
 func (x *HistoryClock) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[2]
+	mi := &file_shardpb_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +399,7 @@ func (x *HistoryClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryClock.ProtoReflect.Descriptor instead.
 func (*HistoryClock) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{2}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistoryClock) GetLatestNs() int64 {
@@ -372,7 +426,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_shardpb_records_proto_msgTypes[3]
+	mi := &file_shardpb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +438,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[3]
+	mi := &file_shardpb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +451,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Period) GetStartNs() int64 {
@@ -428,7 +482,7 @@ type SlotRecord struct {
 
 func (x *SlotRecord) Reset() {
 	*x = SlotRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[4]
+	mi := &file_shardpb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +494,7 @@ func (x *SlotRecord) String() string {
 func (*SlotRecord) ProtoMessage() {}
 
 func (x *SlotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[4]
+	mi := &file_shardpb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +507,7 @@ func (x *SlotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRecord.ProtoReflect.Descriptor instead.
 func (*SlotRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SlotRecord) GetLastCounter() uint64 {
@@ -542,7 +596,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[5]
+	mi := &file_shardpb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +608,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[5]
+	mi := &file_shardpb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +621,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InodeRecord) GetAttributes() *namespacepb.Attributes {
@@ -798,7 +852,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[6]
+	mi := &file_shardpb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +864,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[6]
+	mi := &file_shardpb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +877,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VersionRecord) GetNumber() uint64 {
@@ -967,7 +1021,7 @@ type EditSummary struct {
 
 func (x *EditSummary) Reset() {
 	*x = EditSummary{}
-	mi := &file_shardpb_records_proto_msgTypes[7]
+	mi := &file_shardpb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1033,7 @@ func (x *EditSummary) String() string {
 func (*EditSummary) ProtoMessage() {}
 
 func (x *EditSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[7]
+	mi := &file_shardpb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1046,7 @@ func (x *EditSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditSummary.ProtoReflect.Descriptor instead.
 func (*EditSummary) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EditSummary) GetBaseVersion() uint64 {
@@ -1056,7 +1110,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_shardpb_records_proto_msgTypes[8]
+	mi := &file_shardpb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1122,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[8]
+	mi := &file_shardpb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1135,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Page) GetExtents() []*namespacepb.Extent {
@@ -1113,7 +1167,7 @@ type PageReference struct {
 
 func (x *PageReference) Reset() {
 	*x = PageReference{}
-	mi := &file_shardpb_records_proto_msgTypes[9]
+	mi := &file_shardpb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1179,7 @@ func (x *PageReference) String() string {
 func (*PageReference) ProtoMessage() {}
 
 func (x *PageReference) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[9]
+	mi := &file_shardpb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1192,7 @@ func (x *PageReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageReference.ProtoReflect.Descriptor instead.
 func (*PageReference) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PageReference) GetPage() uint64 {
@@ -1194,7 +1248,7 @@ type EntryRecord struct {
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[10]
+	mi := &file_shardpb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1260,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[10]
+	mi := &file_shardpb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1273,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EntryRecord) GetEntry() *namespacepb.Entry {
@@ -1271,7 +1325,7 @@ type ChannelRecord struct {
 
 func (x *ChannelRecord) Reset() {
 	*x = ChannelRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[11]
+	mi := &file_shardpb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1337,7 @@ func (x *ChannelRecord) String() string {
 func (*ChannelRecord) ProtoMessage() {}
 
 func (x *ChannelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[11]
+	mi := &file_shardpb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1350,7 @@ func (x *ChannelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelRecord.ProtoReflect.Descriptor instead.
 func (*ChannelRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChannelRecord) GetSequence() uint64 {
@@ -1339,7 +1393,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_shardpb_records_proto_msgTypes[12]
+	mi := &file_shardpb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1405,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[12]
+	mi := &file_shardpb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1418,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Failure) GetKind() uint32 {
@@ -1397,7 +1451,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[13]
+	mi := &file_shardpb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1463,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[13]
+	mi := &file_shardpb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1476,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HoldRecord) GetVersions() []uint64 {
@@ -1444,7 +1498,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1510,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1523,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LockRecord) GetRanges() []*LockRange {
@@ -1497,7 +1551,7 @@ type LockRange struct {
 
 func (x *LockRange) Reset() {
 	*x = LockRange{}
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1563,7 @@ func (x *LockRange) String() string {
 func (*LockRange) ProtoMessage() {}
 
 func (x *LockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1576,7 @@ func (x *LockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRange.ProtoReflect.Descriptor instead.
 func (*LockRange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockRange) GetStart() uint64 {
@@ -1551,7 +1605,7 @@ type RetirementRecord struct {
 
 func (x *RetirementRecord) Reset() {
 	*x = RetirementRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1617,7 @@ func (x *RetirementRecord) String() string {
 func (*RetirementRecord) ProtoMessage() {}
 
 func (x *RetirementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1630,7 @@ func (x *RetirementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirementRecord.ProtoReflect.Descriptor instead.
 func (*RetirementRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetirementRecord) GetEpoch() uint64 {
@@ -1624,7 +1678,7 @@ type RetiredItem struct {
 
 func (x *RetiredItem) Reset() {
 	*x = RetiredItem{}
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1690,7 @@ func (x *RetiredItem) String() string {
 func (*RetiredItem) ProtoMessage() {}
 
 func (x *RetiredItem) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1703,7 @@ func (x *RetiredItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredItem.ProtoReflect.Descriptor instead.
 func (*RetiredItem) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetiredItem) GetInode() uint64 {
@@ -1723,7 +1777,7 @@ type HistoryBatch struct {
 
 func (x *HistoryBatch) Reset() {
 	*x = HistoryBatch{}
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1789,7 @@ func (x *HistoryBatch) String() string {
 func (*HistoryBatch) ProtoMessage() {}
 
 func (x *HistoryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1802,7 @@ func (x *HistoryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBatch.ProtoReflect.Descriptor instead.
 func (*HistoryBatch) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HistoryBatch) GetEpoch() uint64 {
@@ -1787,7 +1841,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1853,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1866,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Transaction) GetDecider() uint32 {
@@ -1863,7 +1917,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1929,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1942,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Step) GetAction() isStep_Action {
@@ -2044,7 +2098,7 @@ type UpdatePartition struct {
 
 func (x *UpdatePartition) Reset() {
 	*x = UpdatePartition{}
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2110,7 @@ func (x *UpdatePartition) String() string {
 func (*UpdatePartition) ProtoMessage() {}
 
 func (x *UpdatePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2123,7 @@ func (x *UpdatePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePartition.ProtoReflect.Descriptor instead.
 func (*UpdatePartition) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdatePartition) GetPartition() uint64 {
@@ -2151,7 +2205,7 @@ type ReplaceEntry struct {
 
 func (x *ReplaceEntry) Reset() {
 	*x = ReplaceEntry{}
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2217,7 @@ func (x *ReplaceEntry) String() string {
 func (*ReplaceEntry) ProtoMessage() {}
 
 func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2230,7 @@ func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceEntry.ProtoReflect.Descriptor instead.
 func (*ReplaceEntry) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplaceEntry) GetDirectory() uint64 {
@@ -2262,7 +2316,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2328,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2341,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateInode) GetSlot() uint32 {
@@ -2384,7 +2438,7 @@ type MoveDirectory struct {
 
 func (x *MoveDirectory) Reset() {
 	*x = MoveDirectory{}
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2450,7 @@ func (x *MoveDirectory) String() string {
 func (*MoveDirectory) ProtoMessage() {}
 
 func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2463,7 @@ func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectory.ProtoReflect.Descriptor instead.
 func (*MoveDirectory) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveDirectory) GetDirectory() uint64 {
@@ -2447,7 +2501,7 @@ type PreparedStep struct {
 
 func (x *PreparedStep) Reset() {
 	*x = PreparedStep{}
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2513,7 @@ func (x *PreparedStep) String() string {
 func (*PreparedStep) ProtoMessage() {}
 
 func (x *PreparedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2526,7 @@ func (x *PreparedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedStep.ProtoReflect.Descriptor instead.
 func (*PreparedStep) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PreparedStep) GetStep() *Step {
@@ -2540,7 +2594,7 @@ type IntentRecord struct {
 
 func (x *IntentRecord) Reset() {
 	*x = IntentRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[26]
+	mi := &file_shardpb_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2606,7 @@ func (x *IntentRecord) String() string {
 func (*IntentRecord) ProtoMessage() {}
 
 func (x *IntentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[26]
+	mi := &file_shardpb_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2619,7 @@ func (x *IntentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentRecord.ProtoReflect.Descriptor instead.
 func (*IntentRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{26}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IntentRecord) GetTransaction() *Transaction {
@@ -2645,7 +2699,7 @@ type TimeChange struct {
 
 func (x *TimeChange) Reset() {
 	*x = TimeChange{}
-	mi := &file_shardpb_records_proto_msgTypes[27]
+	mi := &file_shardpb_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2711,7 @@ func (x *TimeChange) String() string {
 func (*TimeChange) ProtoMessage() {}
 
 func (x *TimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[27]
+	mi := &file_shardpb_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2724,7 @@ func (x *TimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeChange.ProtoReflect.Descriptor instead.
 func (*TimeChange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{27}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TimeChange) GetInode() uint64 {
@@ -2720,7 +2774,7 @@ type MtimeChange struct {
 
 func (x *MtimeChange) Reset() {
 	*x = MtimeChange{}
-	mi := &file_shardpb_records_proto_msgTypes[28]
+	mi := &file_shardpb_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2786,7 @@ func (x *MtimeChange) String() string {
 func (*MtimeChange) ProtoMessage() {}
 
 func (x *MtimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[28]
+	mi := &file_shardpb_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2799,7 @@ func (x *MtimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MtimeChange.ProtoReflect.Descriptor instead.
 func (*MtimeChange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{28}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MtimeChange) GetDirectory() uint64 {
@@ -2785,7 +2839,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_shardpb_records_proto_msgTypes[29]
+	mi := &file_shardpb_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2851,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[29]
+	mi := &file_shardpb_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2864,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{29}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Staging) GetParticipant() uint32 {
@@ -2853,7 +2907,7 @@ type IntentID struct {
 
 func (x *IntentID) Reset() {
 	*x = IntentID{}
-	mi := &file_shardpb_records_proto_msgTypes[30]
+	mi := &file_shardpb_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2919,7 @@ func (x *IntentID) String() string {
 func (*IntentID) ProtoMessage() {}
 
 func (x *IntentID) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[30]
+	mi := &file_shardpb_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2932,7 @@ func (x *IntentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentID.ProtoReflect.Descriptor instead.
 func (*IntentID) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{30}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *IntentID) GetGroup() uint32 {
@@ -2909,7 +2963,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_shardpb_records_proto_msgTypes[31]
+	mi := &file_shardpb_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +2975,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[31]
+	mi := &file_shardpb_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +2988,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{31}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Decision) GetTransaction() *Transaction {
@@ -2991,7 +3045,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x12project_generation\x18F \x01(\x04R\x11projectGeneration\x12.\n" +
 	"\x13inode_counter_floor\x18G \x01(\x04R\x11inodeCounterFloor\x12'\n" +
 	"\x0frepair_sequence\x18H \x01(\x04R\x0erepairSequence\x12&\n" +
-	"\x0fis_under_repair\x18I \x01(\bR\risUnderRepair\"\xa4\x01\n" +
+	"\x0fis_under_repair\x18I \x01(\bR\risUnderRepair\"\xde\x01\n" +
 	"\n" +
 	"LongLeases\x12&\n" +
 	"\x0fstable_ctime_ns\x18\x01 \x01(\x10R\rstableCtimeNs\x12\x1f\n" +
@@ -2999,7 +3053,11 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"durationNs\x12\x1f\n" +
 	"\vis_granting\x18\x03 \x01(\bR\n" +
 	"isGranting\x12,\n" +
-	"\x12popular_key_hashes\x18\x04 \x03(\aR\x10popularKeyHashes\"l\n" +
+	"\x12popular_key_hashes\x18\x04 \x03(\aR\x10popularKeyHashes\x128\n" +
+	"\vstable_keys\x18\x05 \x01(\v2\x17.vulcan.shard.KeyFilterR\n" +
+	"stableKeys\"#\n" +
+	"\tKeyFilter\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\aR\x06hashes\"l\n" +
 	"\fHistoryClock\x12\x1b\n" +
 	"\tlatest_ns\x18\x01 \x01(\x10R\blatestNs\x12?\n" +
 	"\x10repeated_periods\x18\x02 \x03(\v2\x14.vulcan.shard.PeriodR\x0frepeatedPeriods\":\n" +
@@ -3260,100 +3318,102 @@ func file_shardpb_records_proto_rawDescGZIP() []byte {
 	return file_shardpb_records_proto_rawDescData
 }
 
-var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_shardpb_records_proto_goTypes = []any{
 	(*ShardRecord)(nil),                // 0: vulcan.shard.ShardRecord
 	(*LongLeases)(nil),                 // 1: vulcan.shard.LongLeases
-	(*HistoryClock)(nil),               // 2: vulcan.shard.HistoryClock
-	(*Period)(nil),                     // 3: vulcan.shard.Period
-	(*SlotRecord)(nil),                 // 4: vulcan.shard.SlotRecord
-	(*InodeRecord)(nil),                // 5: vulcan.shard.InodeRecord
-	(*VersionRecord)(nil),              // 6: vulcan.shard.VersionRecord
-	(*EditSummary)(nil),                // 7: vulcan.shard.EditSummary
-	(*Page)(nil),                       // 8: vulcan.shard.Page
-	(*PageReference)(nil),              // 9: vulcan.shard.PageReference
-	(*EntryRecord)(nil),                // 10: vulcan.shard.EntryRecord
-	(*ChannelRecord)(nil),              // 11: vulcan.shard.ChannelRecord
-	(*Failure)(nil),                    // 12: vulcan.shard.Failure
-	(*HoldRecord)(nil),                 // 13: vulcan.shard.HoldRecord
-	(*LockRecord)(nil),                 // 14: vulcan.shard.LockRecord
-	(*LockRange)(nil),                  // 15: vulcan.shard.LockRange
-	(*RetirementRecord)(nil),           // 16: vulcan.shard.RetirementRecord
-	(*RetiredItem)(nil),                // 17: vulcan.shard.RetiredItem
-	(*HistoryBatch)(nil),               // 18: vulcan.shard.HistoryBatch
-	(*Transaction)(nil),                // 19: vulcan.shard.Transaction
-	(*Step)(nil),                       // 20: vulcan.shard.Step
-	(*UpdatePartition)(nil),            // 21: vulcan.shard.UpdatePartition
-	(*ReplaceEntry)(nil),               // 22: vulcan.shard.ReplaceEntry
-	(*CreateInode)(nil),                // 23: vulcan.shard.CreateInode
-	(*MoveDirectory)(nil),              // 24: vulcan.shard.MoveDirectory
-	(*PreparedStep)(nil),               // 25: vulcan.shard.PreparedStep
-	(*IntentRecord)(nil),               // 26: vulcan.shard.IntentRecord
-	(*TimeChange)(nil),                 // 27: vulcan.shard.TimeChange
-	(*MtimeChange)(nil),                // 28: vulcan.shard.MtimeChange
-	(*Staging)(nil),                    // 29: vulcan.shard.Staging
-	(*IntentID)(nil),                   // 30: vulcan.shard.IntentID
-	(*Decision)(nil),                   // 31: vulcan.shard.Decision
-	(*namespacepb.ProjectChange)(nil),  // 32: vulcan.namespace.ProjectChange
-	(*namespacepb.LeaderUptime)(nil),   // 33: vulcan.namespace.LeaderUptime
-	(*namespacepb.Attributes)(nil),     // 34: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 35: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 36: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 37: vulcan.namespace.MutateResponse
-	(*namespacepb.Remover)(nil),        // 38: vulcan.namespace.Remover
-	(*namespacepb.InodeState)(nil),     // 39: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 40: vulcan.namespace.MutationID
+	(*KeyFilter)(nil),                  // 2: vulcan.shard.KeyFilter
+	(*HistoryClock)(nil),               // 3: vulcan.shard.HistoryClock
+	(*Period)(nil),                     // 4: vulcan.shard.Period
+	(*SlotRecord)(nil),                 // 5: vulcan.shard.SlotRecord
+	(*InodeRecord)(nil),                // 6: vulcan.shard.InodeRecord
+	(*VersionRecord)(nil),              // 7: vulcan.shard.VersionRecord
+	(*EditSummary)(nil),                // 8: vulcan.shard.EditSummary
+	(*Page)(nil),                       // 9: vulcan.shard.Page
+	(*PageReference)(nil),              // 10: vulcan.shard.PageReference
+	(*EntryRecord)(nil),                // 11: vulcan.shard.EntryRecord
+	(*ChannelRecord)(nil),              // 12: vulcan.shard.ChannelRecord
+	(*Failure)(nil),                    // 13: vulcan.shard.Failure
+	(*HoldRecord)(nil),                 // 14: vulcan.shard.HoldRecord
+	(*LockRecord)(nil),                 // 15: vulcan.shard.LockRecord
+	(*LockRange)(nil),                  // 16: vulcan.shard.LockRange
+	(*RetirementRecord)(nil),           // 17: vulcan.shard.RetirementRecord
+	(*RetiredItem)(nil),                // 18: vulcan.shard.RetiredItem
+	(*HistoryBatch)(nil),               // 19: vulcan.shard.HistoryBatch
+	(*Transaction)(nil),                // 20: vulcan.shard.Transaction
+	(*Step)(nil),                       // 21: vulcan.shard.Step
+	(*UpdatePartition)(nil),            // 22: vulcan.shard.UpdatePartition
+	(*ReplaceEntry)(nil),               // 23: vulcan.shard.ReplaceEntry
+	(*CreateInode)(nil),                // 24: vulcan.shard.CreateInode
+	(*MoveDirectory)(nil),              // 25: vulcan.shard.MoveDirectory
+	(*PreparedStep)(nil),               // 26: vulcan.shard.PreparedStep
+	(*IntentRecord)(nil),               // 27: vulcan.shard.IntentRecord
+	(*TimeChange)(nil),                 // 28: vulcan.shard.TimeChange
+	(*MtimeChange)(nil),                // 29: vulcan.shard.MtimeChange
+	(*Staging)(nil),                    // 30: vulcan.shard.Staging
+	(*IntentID)(nil),                   // 31: vulcan.shard.IntentID
+	(*Decision)(nil),                   // 32: vulcan.shard.Decision
+	(*namespacepb.ProjectChange)(nil),  // 33: vulcan.namespace.ProjectChange
+	(*namespacepb.LeaderUptime)(nil),   // 34: vulcan.namespace.LeaderUptime
+	(*namespacepb.Attributes)(nil),     // 35: vulcan.namespace.Attributes
+	(*namespacepb.Extent)(nil),         // 36: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 37: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 38: vulcan.namespace.MutateResponse
+	(*namespacepb.Remover)(nil),        // 39: vulcan.namespace.Remover
+	(*namespacepb.InodeState)(nil),     // 40: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 41: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	32, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
-	33, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
+	33, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
+	34, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
 	1,  // 2: vulcan.shard.ShardRecord.long_leases:type_name -> vulcan.shard.LongLeases
-	3,  // 3: vulcan.shard.HistoryClock.repeated_periods:type_name -> vulcan.shard.Period
-	34, // 4: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
-	19, // 5: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
-	19, // 6: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
-	6,  // 7: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
-	19, // 8: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
-	19, // 9: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
-	19, // 10: vulcan.shard.InodeRecord.mtime_intents:type_name -> vulcan.shard.Transaction
-	19, // 11: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
-	8,  // 12: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	7,  // 13: vulcan.shard.VersionRecord.draft_edits:type_name -> vulcan.shard.EditSummary
-	35, // 14: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
-	9,  // 15: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	36, // 16: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
-	19, // 17: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	37, // 18: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
-	12, // 19: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
-	19, // 20: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
-	15, // 21: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
-	17, // 22: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
-	17, // 23: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
-	22, // 24: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
-	23, // 25: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	36, // 26: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
-	24, // 27: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	21, // 28: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
-	36, // 29: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	36, // 30: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	38, // 31: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
-	20, // 32: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	39, // 33: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	12, // 34: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	19, // 35: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	25, // 36: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	29, // 37: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	40, // 38: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	28, // 39: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
-	27, // 40: vulcan.shard.IntentRecord.time_changes:type_name -> vulcan.shard.TimeChange
-	29, // 41: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
-	19, // 42: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	30, // 43: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	2,  // 3: vulcan.shard.LongLeases.stable_keys:type_name -> vulcan.shard.KeyFilter
+	4,  // 4: vulcan.shard.HistoryClock.repeated_periods:type_name -> vulcan.shard.Period
+	35, // 5: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	20, // 6: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
+	20, // 7: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
+	7,  // 8: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
+	20, // 9: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
+	20, // 10: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
+	20, // 11: vulcan.shard.InodeRecord.mtime_intents:type_name -> vulcan.shard.Transaction
+	20, // 12: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
+	9,  // 13: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
+	8,  // 14: vulcan.shard.VersionRecord.draft_edits:type_name -> vulcan.shard.EditSummary
+	36, // 15: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	10, // 16: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
+	37, // 17: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	20, // 18: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
+	38, // 19: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	13, // 20: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
+	20, // 21: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
+	16, // 22: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
+	18, // 23: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
+	18, // 24: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
+	23, // 25: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
+	24, // 26: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
+	37, // 27: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	25, // 28: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	22, // 29: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
+	37, // 30: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	37, // 31: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	39, // 32: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
+	21, // 33: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	40, // 34: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	13, // 35: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	20, // 36: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	26, // 37: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	30, // 38: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	41, // 39: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	29, // 40: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
+	28, // 41: vulcan.shard.IntentRecord.time_changes:type_name -> vulcan.shard.TimeChange
+	30, // 42: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
+	20, // 43: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	31, // 44: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
@@ -3361,8 +3421,8 @@ func file_shardpb_records_proto_init() {
 	if File_shardpb_records_proto != nil {
 		return
 	}
-	file_shardpb_records_proto_msgTypes[6].OneofWrappers = []any{}
-	file_shardpb_records_proto_msgTypes[20].OneofWrappers = []any{
+	file_shardpb_records_proto_msgTypes[7].OneofWrappers = []any{}
+	file_shardpb_records_proto_msgTypes[21].OneofWrappers = []any{
 		(*Step_ReplaceEntry)(nil),
 		(*Step_CreateInode)(nil),
 		(*Step_AddLink)(nil),
@@ -3372,14 +3432,14 @@ func file_shardpb_records_proto_init() {
 		(*Step_CheckOwner)(nil),
 		(*Step_UpdatePartition)(nil),
 	}
-	file_shardpb_records_proto_msgTypes[25].OneofWrappers = []any{}
+	file_shardpb_records_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_records_proto_rawDesc), len(file_shardpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

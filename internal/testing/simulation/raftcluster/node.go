@@ -111,7 +111,7 @@ func (n *Node) start() {
 	h.core, err = core.NewNode(core.Options{
 		Address: n.address, InitialMembers: c.initialMembers, InitialGroups: c.plans, Fingerprint: n.disk.fingerprint,
 		SegmentBytes: c.segmentBytes, Random: c.world.Random, Logger: slog.New(&traceHandler{c.world, n.address}),
-		ForbidsBootstrap: n.forbidsBootstrap, HighWaterMark: n.highWaterMark,
+		ForbidsBootstrap: n.forbidsBootstrap, HighWaterMark: n.highWaterMark, PrepareTransfer: h.prepareTransfer,
 		StartTimeMicroseconds: uint64(n.ReadWallClock() / 1000),
 	}, h, logState, h.store.ReadAppliedState)
 	world.Check(err)

@@ -1,0 +1,67 @@
+package lease_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+func (f *fixture) isStateLeaseLong(inode uint64) bool {
+	return f.GrantState(&namespacepb.LeaseRequest{Holder: 1}, ids.Inode(inode), func(int) {}).Grants[0].IsLong
+}
+
+// createNestedFile returns a file that no lookup in the root directory leases.
+func (f *fixture) createNestedFile() uint64 {
+	return f.client.CreateFile(f.client.MakeDirectory(root, "directory", 0), "file")
+}
+
+func TestNewLeaderDoesNotWaitForAStableInodeWithoutALongLease(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	unleased := f.createNestedFile()
+	leased := f.startLongLeases()
+	require.False(t, f.isStateLeaseLong(unleased))
+	for range 2 {
+		f.startTerm()
+	}
+	require.Equal(t, lease.DefaultDuration, f.measureMutation(&namespacepb.Commit{Inode: unleased}))
+	require.Equal(t, longDuration-lease.DefaultDuration, f.measureMutation(&namespacepb.Commit{Inode: leased}))
+}
+
+func TestN5Format5ShardLogsNoFilter(t *testing.T) {
+	f := newFixture(t, version.Format5)
+	file := f.createNestedFile()
+	f.cluster.AdvanceClock(2 * lease.DefaultStablePeriod)
+	f.makePopularDirectories("popular")
+	require.True(t, f.isStateLeaseLong(file))
+	f.startTerm()
+	require.Equal(t, longDuration, f.measureMutation(&namespacepb.Commit{Inode: file}))
+}
+
+func TestN5InodeIsRevalidatedOnlyAfterItsHashIsLogged(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	file := f.createNestedFile()
+	f.startLongLeases()
+	request := &leasepb.ExtendRequest{
+		Lease:       &namespacepb.LeaseRequest{Holder: 1},
+		StaleInodes: []uint64{file}, AttributeHashes: []uint64{leasepb.HashAttributes(f.cluster.GetAttributes(file))},
+	}
+	var revalidatedCounts []int
+	revalidateFile := func(*namespacetest.Shard, *shardpb.Command) error {
+		update, err := f.Extend(request)
+		revalidatedCounts = append(revalidatedCounts, len(update.GetRevalidatedInodes()))
+		return err
+	}
+	require.NoError(t, revalidateFile(nil, nil))
+	f.cluster.BeforePropose = revalidateFile
+	require.NoError(t, f.RunMaintenance(t.Context()))
+	require.NoError(t, revalidateFile(nil, nil))
+	require.Equal(t, []int{0, 0, 1}, revalidatedCounts, "before, during and after the proposal")
+}
