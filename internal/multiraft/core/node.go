@@ -101,7 +101,10 @@ type Node struct {
 
 	impairedNodes []ids.NodeID
 	isShortOfCPU  bool
-	isStopping    bool
+
+	// isStopping is true since handoverTick.
+	isStopping   bool
+	handoverTick uint64
 }
 
 // Tick advances the node's clock by one heartbeat interval. A driver that falls

@@ -23,7 +23,7 @@ func (c *Cluster) RestartNodeAfterHandover() {
 	node := c.drawTarget()
 	if h := node.host; h != nil {
 		h.process.After(0, func() { h.submitInput(h.core.BeginHandover) })
-		if !h.core.IsHandoverComplete() && c.world.WaitUntil(handoverTimeout, h.core.IsHandoverComplete) {
+		if c.world.WaitUntil(handoverTimeout, h.core.IsHandoverComplete) {
 			c.world.Counters["complete handover"]++
 		}
 		c.restartNode(node)
