@@ -7,6 +7,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -24,10 +25,10 @@ func (l *leader) runBalancer() {
 	var previousVersion, balancedVersion uint64
 	for ctxtime.Sleep(l.ctx, balanceInterval) {
 		current := l.getHealth()
-		version := current.clusterMap.RepairVersion
+		version := current.ClusterMap.RepairVersion
 		if version == previousVersion && version != balancedVersion &&
-			slices.ContainsFunc(current.storage, needsBalancing) {
-			err := l.balanceWeights(current.clusterMap)
+			slices.ContainsFunc(current.Storage, needsBalancing) {
+			err := l.balanceWeights(current.ClusterMap)
 			l.logFailure("balance the storage nodes", err)
 			if err == nil {
 				balancedVersion = version
@@ -37,8 +38,8 @@ func (l *leader) runBalancer() {
 	}
 }
 
-func needsBalancing(storage storageHealth) bool {
-	return hasWeight(storage.node) && storage.report.GetUsedBytes() > storage.node.CapacityBytes/100*balancePercent
+func needsBalancing(storage nodehealth.StorageNode) bool {
+	return storage.Node.HasWeight() && storage.Report.GetUsedBytes() > storage.Node.CapacityBytes/100*balancePercent
 }
 
 func (l *leader) balanceWeights(record *controlpb.ClusterMap) error {

@@ -19,9 +19,12 @@ const clockReportLifetime = 8 * time.Second
 // clockTracker holds the wrong wall clocks that were reported to one leader. The
 // zero value is ready.
 type clockTracker struct {
-	// offsets maps a clockOwner to a received[time.Duration].
+	// offsets maps a clockOwner to a clockReport.
 	offsets sync.Map
 }
+
+// clockReport arrived at the leader's time at.
+type clockReport struct{ offset, at time.Duration }
 
 type clockOwner struct {
 	certificateName, hostName string
@@ -35,8 +38,8 @@ func (l *leader) receiveClockReport(
 	}
 	owner, offset := clockOwner{rpc.GetPeer(ctx).Name, request.HostName}, time.Duration(request.WallOffsetNanoseconds)
 	if offset.Abs() > clustertime.Tolerance {
-		l.clocks.offsets.Store(owner, received[time.Duration]{
-			report: offset, at: l.getElapsed(),
+		l.clocks.offsets.Store(owner, clockReport{
+			offset: offset, at: l.getElapsed(),
 		})
 	} else {
 		l.clocks.offsets.Delete(owner)
@@ -47,16 +50,16 @@ func (l *leader) receiveClockReport(
 // listWrongClocks describes the current reports in order, and deletes the others.
 func (t *clockTracker) listWrongClocks(now time.Duration) (descriptions []string) {
 	for owner, value := range t.offsets.Range {
-		last := value.(received[time.Duration])
+		last := value.(clockReport)
 		if now-last.at > clockReportLifetime {
 			t.offsets.CompareAndDelete(owner, value)
 			continue
 		}
 		direction := "ahead"
-		if last.report < 0 {
+		if last.offset < 0 {
 			direction = "behind"
 		}
-		name, offset := owner.(clockOwner).certificateName, last.report.Abs().Round(time.Second)
+		name, offset := owner.(clockOwner).certificateName, last.offset.Abs().Round(time.Second)
 		descriptions = append(descriptions, fmt.Sprintf("%s (%s %s)", name, offset, direction))
 	}
 	slices.Sort(descriptions)

@@ -18,7 +18,7 @@ import (
 // version in the map can rely on it at every shard.
 func (l *leader) runUpgrade() {
 	for l.getMap().GetClusterVersion() < version.NewestFormat && ctxtime.Sleep(l.ctx, tickInterval) {
-		if len(l.nodes.listOutdatedNodes(l.getMap())) == 0 {
+		if len(l.nodes.ListOutdatedNodes(l.getMap())) == 0 {
 			l.logFailure("raise the cluster version", l.raiseClusterVersion(version.NewestFormat))
 		}
 	}
@@ -55,27 +55,6 @@ func makeMapCommand(current, delta *controlpb.ClusterMap) *controlpb.Command {
 	return &controlpb.Command{Operation: &controlpb.Command_UpdateMap{UpdateMap: delta}}
 }
 
-// listOutdatedNodes returns the servers whose last heartbeat to this leader, if
-// any, lacks the newest format. Storage nodes that are out do not count, since a
-// large cluster always has some; checkNewestFormat refuses them if they return
-// with an old release.
-func (t *nodeTracker) listOutdatedNodes(clusterMap *controlpb.ClusterMap) (names []string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	isOutdated := func(field uint32) bool { return version.DecodeFormat(field) < version.NewestFormat }
-	for _, node := range clusterMap.GetMetadata().GetNodes() {
-		if node.State != stateRemoved && isOutdated(t.metadata[node.Id].report.GetNewestFormat()) {
-			names = append(names, node.Name)
-		}
-	}
-	for _, node := range clusterMap.GetStorageNodes() {
-		if isExpected(node) && isOutdated(t.storage[node.Id].report.GetNewestFormat()) {
-			names = append(names, node.Name)
-		}
-	}
-	return names
-}
-
 // checkNewestFormat refuses a server whose release is too old for the cluster.
 func checkNewestFormat(clusterMap *controlpb.ClusterMap, name string, field uint32) error {
 	if newest := version.DecodeFormat(field); newest < clusterMap.GetClusterVersion() {
@@ -90,7 +69,7 @@ func (l *leader) checkClusterVersion(problems *problemList, clusterMap *controlp
 	if clusterMap.GetClusterVersion() < version.NewestFormat {
 		subject := fmt.Sprintf("the cluster version stays %d until these nodes report version %d",
 			clusterMap.GetClusterVersion(), version.NewestFormat)
-		reportNames(problems.addWarning, subject, l.nodes.listOutdatedNodes(clusterMap),
+		reportNames(problems.addWarning, subject, l.nodes.ListOutdatedNodes(clusterMap),
 			"upgrade and restart them one at a time, and then the mounts")
 	}
 }

@@ -12,13 +12,11 @@ import (
 func TestUpgradeWaitsForEveryStorageNodeThatIsIn(t *testing.T) {
 	fixture := newMapFixture(t, 3)
 	nodes := fixture.leader.nodes
-	nodes.storage[1] = received[*controlpb.StorageReport]{
-		report: &controlpb.StorageReport{NewestFormat: uint32(version.NewestFormat)},
-	}
+	nodes.RecordStorage(1, &controlpb.StorageReport{NewestFormat: uint32(version.NewestFormat)}, 0)
 	fixture.current.Metadata = nil
-	require.Equal(t, []string{"storage2", "storage3"}, nodes.listOutdatedNodes(fixture.current))
+	require.Equal(t, []string{"storage2", "storage3"}, nodes.ListOutdatedNodes(fixture.current))
 	fixture.current.StorageNodes[2].State = stateRemoved
-	require.Equal(t, []string{"storage2"}, nodes.listOutdatedNodes(fixture.current))
+	require.Equal(t, []string{"storage2"}, nodes.ListOutdatedNodes(fixture.current))
 }
 
 func TestUpgradedClusterRefusesAnOldServer(t *testing.T) {

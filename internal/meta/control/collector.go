@@ -53,7 +53,7 @@ func (l *leader) computeHorizon() (horizon ids.Epoch, holder ids.SessionID) {
 	// The epoch is read before the sessions, so that a session which the list
 	// lacks was opened at this epoch or a later one.
 	current := l.state.view.Load()
-	return l.sessions.computeHorizon(l.state.listLiveSessions(), current.epoch, current.horizon)
+	return l.sessions.ComputeHorizon(l.state.listLiveSessions(), current.epoch, current.horizon)
 }
 
 // runCollector runs GC cycles: on request, and otherwise periodically.
@@ -109,17 +109,17 @@ func (l *leader) waitForNextCycle(markDuration time.Duration) (retention time.Du
 		}
 		current := l.getHealth()
 		retention, pause := l.policy.Retention, max(l.policy.GCInterval, markDuration)
-		isItemTrimDue := l.history.isItemTrimDue(current.clusterMap.GetIsMetadataFull(), l.getElapsed())
+		isItemTrimDue := l.history.isItemTrimDue(current.ClusterMap.GetIsMetadataFull(), l.getElapsed())
 		if l.history.observeSpace(current, l.getElapsed()) || isItemTrimDue {
 			pause = min(pause, lowSpaceInterval)
 		}
 		// A sweep that takes far longer than the mark has probably failed.
 		sweepWait := min(10*pause, maxSweepWait)
 		cycle := l.state.view.Load().cycle
-		if current.isAuditDue(cycle) {
+		if isAuditDue(current, cycle) {
 			pause = markDuration
 		}
-		isSwept := current.findUnswept(cycle.GetEpoch()) == nil
+		isSwept := current.FindUnswept(cycle.GetEpoch()) == nil
 		if paused := time.Since(start); paused >= pause && (isSwept || paused >= sweepWait) {
 			return retention, false
 		}
@@ -131,17 +131,6 @@ func (l *leader) waitForNextCycle(markDuration time.Duration) (retention time.Du
 			lastProbe = time.Now()
 		}
 	}
-}
-
-// findUnswept returns a node that is not down and has not swept the cycle with
-// the given epoch or a later one, or nil.
-func (h health) findUnswept(epoch uint64) *controlpb.StorageNode {
-	for _, current := range h.storage {
-		if current.node.State != stateRemoved && !current.node.Down && current.report.GetSweptEpoch() < epoch {
-			return current.node
-		}
-	}
-	return nil
 }
 
 // pollCollection serves one long poll of a manual collection.
@@ -160,7 +149,7 @@ func (l *leader) pollCollection(
 		cycle := l.state.view.Load().cycle
 		response.CycleEpoch = cycle.GetEpoch()
 		if request.SweptEpoch != 0 {
-			node := l.getHealth().findUnswept(request.SweptEpoch)
+			node := l.getHealth().FindUnswept(request.SweptEpoch)
 			response.WaitingFor = fmt.Sprintf("the sweep of storage node %s", node.GetName())
 			return node == nil
 		}
@@ -175,7 +164,7 @@ func (l *leader) pollCollection(
 		}
 		return false
 	})
-	response.SweptBlockCount, response.SweptBytes = l.nodes.getSweptTotals()
+	response.SweptBlockCount, response.SweptBytes = l.nodes.GetSweptTotals()
 	return response, ctx.Err()
 }
 

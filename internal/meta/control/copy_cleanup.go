@@ -52,7 +52,7 @@ func (l *leader) removeAbandonedCopies(names []*shardpb.TemporaryName) error {
 	session := result.(*controlpb.OpenSessionResponse).SessionId
 	go func() {
 		for ctxtime.Sleep(ctx, tickInterval) {
-			l.sessions.recordRenewal(ids.SessionID(session), l.GetEpoch(), l.getElapsed())
+			l.sessions.RecordRenewal(ids.SessionID(session), l.GetEpoch(), l.getElapsed())
 		}
 	}()
 	cleaner := copycleanup.NewCleaner(l.shards.client, session)

@@ -15,11 +15,11 @@ func TestDrainPausesWhileFewerThanThreeOtherNodesAreUp(t *testing.T) {
 	f.current.ClusterFormat = uint32(version.Format3)
 	require.NoError(t, f.setState(1, stateDraining, false))
 	f.runTicks(f.leader.policy.DownTimeout+2*time.Second, 2)
-	require.Equal(t, []uint32{1, 2, 3, 4}, f.listNodeIDs(hasWeight))
+	require.Equal(t, []uint32{1, 2, 3, 4}, f.listNodeIDs((*controlpb.StorageNode).HasWeight))
 	require.ErrorContains(t, f.setState(1, stateRemoved, false), "still holds data")
 	require.ErrorContains(t, f.setState(3, stateDraining, false), "add a node first")
 	f.runTicks(3 * time.Second)
-	require.Equal(t, []uint32{2, 3, 4}, f.listNodeIDs(hasWeight))
+	require.Equal(t, []uint32{2, 3, 4}, f.listNodeIDs((*controlpb.StorageNode).HasWeight))
 	require.NoError(t, f.setState(1, stateRemoved, false))
 }
 

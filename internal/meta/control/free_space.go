@@ -9,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 )
 
 const (
@@ -23,13 +24,13 @@ const (
 // sumStorableBytes returns the bytes of blocks whose copies fit on the nodes that
 // take new blocks, if each node offers getBytes. The copies of a block need
 // different failure domains, or different nodes if there are too few domains.
-func (h health) sumStorableBytes(getBytes func(storageHealth) uint64) uint64 {
+func sumStorableBytes(h nodehealth.Snapshot, getBytes func(nodehealth.StorageNode) uint64) uint64 {
 	var nodeBytes []uint64
 	domainBytes := make(map[string]uint64)
-	for _, storage := range h.storage {
-		if hasWeight(storage.node) {
+	for _, storage := range h.Storage {
+		if storage.Node.HasWeight() {
 			nodeBytes = append(nodeBytes, getBytes(storage))
-			domainBytes[cmp.Or(storage.node.FailureDomain, "\x00"+storage.node.Name)] += getBytes(storage)
+			domainBytes[cmp.Or(storage.Node.FailureDomain, "\x00"+storage.Node.Name)] += getBytes(storage)
 		}
 	}
 	if len(domainBytes) < placement.CopyCount {
@@ -58,37 +59,29 @@ func getReplicatedBytes(sizes []uint64) uint64 {
 	return replicatedBytes
 }
 
-// getAvailableBytes takes a node that has not reported to this leader for empty, so
-// that neither an election nor an outage makes the cluster look full.
-func (storage storageHealth) getAvailableBytes() uint64 {
-	if storage.report == nil {
-		return storage.node.CapacityBytes
-	}
-	return storage.report.AvailableBytes
-}
-
 // getFreeSpace returns the bytes that can still be stored, and the write reserve.
 // The reserve ignores space that other programs use on the same disks.
-func (h health) getFreeSpace() (freeBytes, reserveBytes uint64) {
-	totalBytes := h.sumStorableBytes(func(storage storageHealth) uint64 {
-		return storage.report.GetUsedBytes() + storage.getAvailableBytes()
+func getFreeSpace(h nodehealth.Snapshot) (freeBytes, reserveBytes uint64) {
+	totalBytes := sumStorableBytes(h, func(storage nodehealth.StorageNode) uint64 {
+		return storage.Report.GetUsedBytes() + storage.GetAvailableBytes()
 	})
+
 	onePercent := totalBytes / 100
 	reserveBytes = min(max(onePercent*writeReservePercent, minWriteReserveBytes), onePercent*maxWriteReservePercent)
-	return h.sumStorableBytes(storageHealth.getAvailableBytes), reserveBytes
+	return sumStorableBytes(h, nodehealth.StorageNode.GetAvailableBytes), reserveBytes
 }
 
 // getResumeBytes returns the free bytes that clear the full mark. They exceed reserveBytes, so that it does not flap.
 func getResumeBytes(reserveBytes uint64) uint64 { return reserveBytes + reserveBytes/4 }
 
 // updateFullness marks the cluster as full while only the write reserve is free.
-func (e *mapEditor) updateFullness(current health, logger *slog.Logger) {
-	freeBytes, thresholdBytes := current.getFreeSpace()
+func (e *mapEditor) updateFullness(current nodehealth.Snapshot, logger *slog.Logger) {
+	freeBytes, thresholdBytes := getFreeSpace(current)
 	if e.next.IsFull {
 		thresholdBytes = getResumeBytes(thresholdBytes)
 	}
 	isFull := freeBytes < thresholdBytes
-	isUncertain := !isFull && slices.ContainsFunc(current.storage, storageHealth.isReportMissing)
+	isUncertain := !isFull && slices.ContainsFunc(current.Storage, nodehealth.StorageNode.IsReportMissing)
 	if isFull == e.next.IsFull || isUncertain || e.next.GetClusterVersion() < version.Format2 {
 		return
 	}
@@ -107,7 +100,7 @@ func (l *leader) updateMetadataFullness(editor *mapEditor) {
 	for group, members := range editor.next.GetMetadata().GetGroups() {
 		var fullCount, usableCount int
 		for _, node := range members.NodeIds {
-			switch heartbeat, isRecent := l.nodes.getMetadataReport(node, l.getElapsed()); {
+			switch heartbeat, isRecent := l.nodes.GetMetadataReport(node, l.getElapsed()); {
 			case !isRecent:
 			case heartbeat == nil:
 				return // The leader is new.
@@ -125,13 +118,8 @@ func (l *leader) updateMetadataFullness(editor *mapEditor) {
 	}
 }
 
-// isReportMissing reports whether a node that should be up has not reported to this leader.
-func (storage storageHealth) isReportMissing() bool {
-	return isExpected(storage.node) && !storage.node.Down && storage.report == nil
-}
-
-func (p *problemList) checkFullness(current health) {
-	if current.clusterMap.GetIsFull() {
+func (p *problemList) checkFullness(current nodehealth.Snapshot) {
+	if current.ClusterMap.GetIsFull() {
 		p.addError("the cluster is full, so writes fail with ENOSPC",
 			"delete files, or add storage nodes to the failure domains with the least free space")
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -31,11 +32,11 @@ type groupPlanner struct {
 
 // rebalanceGroups plans the next step of every group that needs one. It returns the
 // shards whose leaders it moves off overloaded nodes.
-func (e *mapEditor) rebalanceGroups(current health, load *leaderLoad) (movedShards []int) {
+func (e *mapEditor) rebalanceGroups(current nodehealth.Snapshot, load *leaderLoad) (movedShards []int) {
 	planner := newGroupPlanner(e.next.Metadata, current, load)
 	moveBudget := max(minConcurrentMoves, len(planner.layout.Nodes))
-	for id := range current.groups {
-		if !current.isGroupSettled(id) {
+	for id := range current.Groups {
+		if !current.IsGroupSettled(id) {
 			moveBudget--
 		}
 	}
@@ -51,7 +52,7 @@ func (e *mapEditor) rebalanceGroups(current health, load *leaderLoad) (movedShar
 	for id, group := range planner.layout.Groups {
 		// A removed node may be the reason why its group does not settle.
 		planned := planner.replaceMember(group.NodeIds, stateRemoved)
-		if planned == nil && moveBudget > 0 && current.isGroupSettled(id) {
+		if planned == nil && moveBudget > 0 && current.IsGroupSettled(id) {
 			planned = planner.planStep(id, group.NodeIds)
 		}
 		if planned != nil {
@@ -67,9 +68,9 @@ func (e *mapEditor) rebalanceGroups(current health, load *leaderLoad) (movedShar
 	return movedShards
 }
 
-func newGroupPlanner(layout *controlpb.MetadataLayout, current health, load *leaderLoad) *groupPlanner {
+func newGroupPlanner(layout *controlpb.MetadataLayout, current nodehealth.Snapshot, load *leaderLoad) *groupPlanner {
 	planner := &groupPlanner{
-		layout: layout, isUp: current.isMetadataUp, load: load,
+		layout: layout, isUp: current.IsMetadataUp, load: load,
 		replicaCounts: make(map[uint32]int), leaderCounts: make(map[uint32]int), nodeRates: make(map[uint32]float64),
 	}
 	planner.measureLoad(current)

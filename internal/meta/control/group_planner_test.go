@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -20,26 +21,26 @@ func newLayout(initialMemberCount, addedCount int) *controlpb.MetadataLayout {
 
 // rebalanceFully plans until nothing changes, with every group settling at once.
 func rebalanceFully(t *testing.T, layout *controlpb.MetadataLayout, down ...uint32) *groupPlanner {
-	current := health{clusterMap: &controlpb.ClusterMap{Version: 1, Metadata: layout}}
+	current := nodehealth.Snapshot{ClusterMap: &controlpb.ClusterMap{Version: 1, Metadata: layout}}
 	for _, node := range layout.Nodes {
-		current.isMetadataUp = append(current.isMetadataUp, !slices.Contains(down, node.Id))
+		current.IsMetadataUp = append(current.IsMetadataUp, !slices.Contains(down, node.Id))
 	}
 	for range 1000 {
-		current.groups = nil
-		for _, group := range current.clusterMap.Metadata.Groups {
-			current.groups = append(current.groups, &controlpb.GroupReport{IsSettled: true, MemberIds: group.NodeIds})
+		current.Groups = nil
+		for _, group := range current.ClusterMap.Metadata.Groups {
+			current.Groups = append(current.Groups, &controlpb.GroupReport{IsSettled: true, MemberIds: group.NodeIds})
 		}
-		editor := newMapEditor(current.clusterMap)
+		editor := newMapEditor(current.ClusterMap)
 		if editor.rebalanceGroups(current, new(leaderLoad)); !editor.isChanged {
-			return newGroupPlanner(current.clusterMap.Metadata, current, new(leaderLoad))
+			return newGroupPlanner(current.ClusterMap.Metadata, current, new(leaderLoad))
 		}
 		for id, group := range editor.next.Metadata.Groups {
 			added := slices.DeleteFunc(slices.Clone(group.NodeIds), func(node uint32) bool {
-				return slices.Contains(current.groups[id].MemberIds, node)
+				return slices.Contains(current.Groups[id].MemberIds, node)
 			})
 			require.LessOrEqual(t, len(added), 1, "group %d gains several replicas in one step", id)
 		}
-		current.clusterMap = editor.next
+		current.ClusterMap = editor.next
 	}
 	require.FailNow(t, "planning does not terminate")
 	return nil

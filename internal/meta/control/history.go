@@ -15,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -59,48 +60,48 @@ type historyTrimmer struct {
 // getSpaceDeficits returns how many logical bytes the nodes lack of
 // lowSpacePercent: as one pool, and if the copies of a block need different failure
 // domains. It ignores space that other programs use on the same disks.
-func (h health) getSpaceDeficits() (pooledBytes, domainBytes, capacityBytes int64) {
-	counted := h.selectHistoryNodes()
+func getSpaceDeficits(h nodehealth.Snapshot) (pooledBytes, domainBytes, capacityBytes int64) {
+	counted := selectHistoryNodes(h)
 	var totalBytes, availableBytes uint64
-	getTotalBytes := func(storage storageHealth) uint64 {
-		return storage.report.GetUsedBytes() + storage.getAvailableBytes()
+	getTotalBytes := func(storage nodehealth.StorageNode) uint64 {
+		return storage.Report.GetUsedBytes() + storage.GetAvailableBytes()
 	}
-	for _, storage := range counted.storage {
-		if hasWeight(storage.node) {
-			totalBytes, availableBytes = totalBytes+getTotalBytes(storage), availableBytes+storage.getAvailableBytes()
+	for _, storage := range counted.Storage {
+		if storage.Node.HasWeight() {
+			totalBytes, availableBytes = totalBytes+getTotalBytes(storage), availableBytes+storage.GetAvailableBytes()
 		}
 	}
 	getDeficit := func(total, available uint64) int64 {
 		return max(int64(total*lowSpacePercent/100)-int64(available), 0)
 	}
 	return getDeficit(totalBytes, availableBytes) / placement.CopyCount,
-		getDeficit(counted.sumStorableBytes(getTotalBytes), counted.sumStorableBytes(storageHealth.getAvailableBytes)),
+		getDeficit(sumStorableBytes(counted, getTotalBytes), sumStorableBytes(counted, nodehealth.StorageNode.GetAvailableBytes)),
 		int64(totalBytes / placement.CopyCount)
 }
 
 // selectHistoryNodes returns the nodes whose space history may use. A node that is down but not out counts, so
 // that an outage costs no history, unless writes lack space on the running nodes.
-func (h health) selectHistoryNodes() health {
-	var running health
-	for _, storage := range h.storage {
-		if storage.isUp || storage.isReportMissing() {
-			running.storage = append(running.storage, storage)
+func selectHistoryNodes(h nodehealth.Snapshot) nodehealth.Snapshot {
+	var running nodehealth.Snapshot
+	for _, storage := range h.Storage {
+		if storage.IsUp || storage.IsReportMissing() {
+			running.Storage = append(running.Storage, storage)
 		}
 	}
-	if freeBytes, reserveBytes := running.getFreeSpace(); freeBytes < reserveBytes || h.clusterMap.GetIsFull() {
+	if freeBytes, reserveBytes := getFreeSpace(running); freeBytes < reserveBytes || h.ClusterMap.GetIsFull() {
 		return running
 	}
 	return h
 }
 
-func (h health) isSpaceLow() bool {
-	pooledBytes, domainBytes, _ := h.getSpaceDeficits()
+func isSpaceLow(h nodehealth.Snapshot) bool {
+	pooledBytes, domainBytes, _ := getSpaceDeficits(h)
 	return pooledBytes > 0 || domainBytes > 0
 }
 
 // observeSpace reports whether space is low at the leader's uptime elapsed.
-func (t *historyTrimmer) observeSpace(current health, elapsed time.Duration) (isLow bool) {
-	if isLow = current.isSpaceLow(); !isLow {
+func (t *historyTrimmer) observeSpace(current nodehealth.Snapshot, elapsed time.Duration) (isLow bool) {
+	if isLow = isSpaceLow(current); !isLow {
 		t.lastSufficientSpaceTime = elapsed
 		t.reclaimableBytes.Store(math.MaxInt64)
 	}
@@ -108,27 +109,27 @@ func (t *historyTrimmer) observeSpace(current health, elapsed time.Duration) (is
 }
 
 // planTrim returns how many bytes of history to discard, and how many to keep in any case.
-func (t *historyTrimmer) planTrim(current health, elapsed time.Duration) (excessBytes, minBytes int64) {
-	if current.findUnswept(uint64(t.unsweptEpoch)) == nil {
+func (t *historyTrimmer) planTrim(current nodehealth.Snapshot, elapsed time.Duration) (excessBytes, minBytes int64) {
+	if current.FindUnswept(uint64(t.unsweptEpoch)) == nil {
 		t.unsweptBytes = 0
 	}
-	deficitBytes, domainBytes, capacityBytes := current.getSpaceDeficits()
+	deficitBytes, domainBytes, capacityBytes := getSpaceDeficits(current)
 	if t.observeSpace(current, elapsed) && elapsed-t.lastSufficientSpaceTime >= domainShortageDelay {
 		deficitBytes = max(deficitBytes, domainBytes)
 	}
-	if !current.clusterMap.GetIsFull() {
+	if !current.ClusterMap.GetIsFull() {
 		minBytes = capacityBytes * minHistoryPercent / 100
 	}
 	return max(deficitBytes-t.unsweptBytes, 0), minBytes
 }
 
 // canEndFullness reports whether the cluster is full, and the trims that are due or unswept will end that.
-func (t *historyTrimmer) canEndFullness(current health) bool {
-	if !current.clusterMap.GetIsFull() {
+func (t *historyTrimmer) canEndFullness(current nodehealth.Snapshot) bool {
+	if !current.ClusterMap.GetIsFull() {
 		return false
 	}
-	deficitBytes, _, _ := current.getSpaceDeficits()
-	freeBytes, reserveBytes := current.getFreeSpace()
+	deficitBytes, _, _ := getSpaceDeficits(current)
+	freeBytes, reserveBytes := getFreeSpace(current)
 	return freeBytes+uint64(min(deficitBytes, t.reclaimableBytes.Load())) >= getResumeBytes(reserveBytes)
 }
 
@@ -199,8 +200,8 @@ func (l *leader) discardHistory(
 
 // checkHistory warns while space is low, and while a project lacks history that
 // would still be within the retention.
-func (l *leader) checkHistory(problems *problemList, current health) {
-	if current.isSpaceLow() {
+func (l *leader) checkHistory(problems *problemList, current nodehealth.Snapshot) {
+	if isSpaceLow(current) {
 		problems.addWarning("space is low, so the projects with the most history lose the oldest part of it",
 			"delete files or add storage nodes")
 	}

@@ -11,8 +11,8 @@ import (
 
 func TestFreeSpaceOfADownNodeDoesNotKeepAFullClusterFromTrimming(t *testing.T) {
 	current := makeSpaceHealth(990, 10, 10, 10, 1000)
-	current.storage[3].isUp, current.storage[3].report.UsedBytes = false, 0
-	current.clusterMap = &controlpb.ClusterMap{IsFull: true}
+	current.Storage[3].IsUp, current.Storage[3].Report.UsedBytes = false, 0
+	current.ClusterMap = &controlpb.ClusterMap{IsFull: true}
 	var trimmer historyTrimmer
 	excessBytes, _ := trimmer.planTrim(current, 0)
 	require.EqualValues(t, 140, excessBytes)
@@ -23,7 +23,7 @@ func TestFreeSpaceOfADownNodeDoesNotKeepAFullClusterFromTrimming(t *testing.T) {
 func TestFullRunningNodesTrimWhileDownNodesPreventTheFullMark(t *testing.T) {
 	current := makeSpaceHealth(990, 10, 10, 10, 1000, 1000, 1000)
 	for index := 3; index < 6; index++ {
-		current.storage[index].isUp, current.storage[index].report.UsedBytes = false, 0
+		current.Storage[index].IsUp, current.Storage[index].Report.UsedBytes = false, 0
 	}
 	var trimmer historyTrimmer
 	excessBytes, _ := trimmer.planTrim(current, 0)
@@ -33,11 +33,11 @@ func TestFullRunningNodesTrimWhileDownNodesPreventTheFullMark(t *testing.T) {
 func TestFullNodeThatRunsAloneCostsNoHistory(t *testing.T) {
 	for _, hasReported := range []bool{false, true} {
 		current := makeSpaceHealth(100, 0, 900, 900, 900, 900, 900)
-		for index := 1; index < len(current.storage); index++ {
-			stopped := &current.storage[index]
-			stopped.isUp, stopped.node.Down, stopped.node.CapacityBytes = false, true, 1000
+		for index := 1; index < len(current.Storage); index++ {
+			stopped := &current.Storage[index]
+			stopped.IsUp, stopped.Node.Down, stopped.Node.CapacityBytes = false, true, 1000
 			if !hasReported {
-				stopped.report = nil
+				stopped.Report = nil
 			}
 		}
 		excessBytes, _ := new(historyTrimmer).planTrim(current, time.Hour)

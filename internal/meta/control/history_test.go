@@ -7,16 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 // makeSpaceHealth returns one node per element of availableBytes.
-func makeSpaceHealth(usedBytes uint64, availableBytes ...uint64) (current health) {
+func makeSpaceHealth(usedBytes uint64, availableBytes ...uint64) (current nodehealth.Snapshot) {
 	for index, available := range availableBytes {
-		current.storage = append(current.storage, storageHealth{
-			node:   &controlpb.StorageNode{Name: fmt.Sprint(index), Weights: []*controlpb.WeightChange{{Weight: 1}}},
-			report: &controlpb.StorageReport{UsedBytes: usedBytes, AvailableBytes: available, SweptEpoch: 5},
-			isUp:   true,
+		current.Storage = append(current.Storage, nodehealth.StorageNode{
+			Node:   &controlpb.StorageNode{Name: fmt.Sprint(index), Weights: []*controlpb.WeightChange{{Weight: 1}}},
+			Report: &controlpb.StorageReport{UsedBytes: usedBytes, AvailableBytes: available, SweptEpoch: 5},
+			IsUp:   true,
 		})
 	}
 	return current
@@ -24,7 +25,7 @@ func makeSpaceHealth(usedBytes uint64, availableBytes ...uint64) (current health
 
 func TestPlanTrimDiscardsOnlyTheDeficit(t *testing.T) {
 	for name, test := range map[string]struct {
-		current       health
+		current       nodehealth.Snapshot
 		elapsed       time.Duration
 		trimmer       *historyTrimmer
 		expectedBytes int64
@@ -58,7 +59,7 @@ func TestPlanItemTrimDiscardsOncePerDelayWhileMetadataIsFull(t *testing.T) {
 
 func TestWritesWaitOnlyIfATrimWillEndFullness(t *testing.T) {
 	for name, test := range map[string]struct {
-		current          health
+		current          nodehealth.Snapshot
 		reclaimableBytes int64
 		expected         bool
 	}{
@@ -69,7 +70,7 @@ func TestWritesWaitOnlyIfATrimWillEndFullness(t *testing.T) {
 		var trimmer historyTrimmer
 		trimmer.reclaimableBytes.Store(test.reclaimableBytes)
 		require.False(t, trimmer.canEndFullness(test.current), "%s, without the full mark", name)
-		test.current.clusterMap = &controlpb.ClusterMap{IsFull: true}
+		test.current.ClusterMap = &controlpb.ClusterMap{IsFull: true}
 		require.Equal(t, test.expected, trimmer.canEndFullness(test.current), name)
 	}
 }
@@ -78,6 +79,6 @@ func TestWritesWaitForTheFirstCycleOfAShortage(t *testing.T) {
 	var trimmer historyTrimmer
 	trimmer.observeSpace(makeSpaceHealth(100, 900, 900, 900), 0)
 	full := makeSpaceHealth(960, 40, 40, 40)
-	full.clusterMap = &controlpb.ClusterMap{IsFull: true}
+	full.ClusterMap = &controlpb.ClusterMap{IsFull: true}
 	require.True(t, trimmer.canEndFullness(full))
 }

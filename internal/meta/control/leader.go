@@ -13,13 +13,16 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/quota"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/session"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 const (
-	tickInterval = 250 * time.Millisecond
+	tickInterval = nodehealth.TickInterval
 	// conditionInterval is the period at which waitUntil evaluates its condition.
 	conditionInterval = 20 * time.Millisecond
 )
@@ -38,18 +41,18 @@ type leader struct {
 
 	// elapsed is the leader's clock: tickInterval times the ticks of this term.
 	elapsed    atomic.Int64
-	sessions   *sessionTracker
-	nodes      *nodeTracker
+	sessions   *session.Tracker
+	nodes      *nodehealth.Tracker
 	clocks     clockTracker
 	inodeCount atomic.Int64
 	// projects is nil until a shard has reported its usage.
-	projects atomic.Pointer[map[uint64]projectUsage]
+	projects atomic.Pointer[map[uint64]quota.ProjectUsage]
 	// storageFaults is replaced at each tick.
-	storageFaults watch.Value[faultRecords]
+	storageFaults watch.Value[nodehealth.FaultRecords]
 	// joinMu is shared by joins, and exclusive for mergeLostRevocations.
 	joinMu sync.RWMutex
 	// links outlives the term.
-	links *linkMonitor
+	links *nodehealth.LinkMonitor
 	load  leaderLoad
 
 	// confirmation outlives the term.
@@ -74,8 +77,8 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		policy: s.options.Policy, logger: s.options.Logger, metrics: s.metrics, links: s.links,
 		shards:       &shardClient{client: s.options.Client},
 		confirmation: &s.Confirmation,
-		sessions:     newSessionTracker(),
-		nodes:        newNodeTracker(s.options.Policy.DownTimeout),
+		sessions:     session.NewTracker(),
+		nodes:        nodehealth.NewTracker(s.options.Policy.DownTimeout),
 		edits:        make(chan pendingEdit),
 		sessionEnded: make(chan struct{}, 1),
 		gcRequests:   make(chan time.Duration),
@@ -129,6 +132,10 @@ func (l *leader) getMap() *controlpb.ClusterMap {
 	return l.shards.client.GetMap().Record()
 }
 
+func (l *leader) getHealth() nodehealth.Snapshot {
+	return l.nodes.GetHealth(l.getMap(), l.getElapsed())
+}
+
 func (l *leader) getElapsed() time.Duration { return time.Duration(l.elapsed.Load()) }
 
 // propose logs command in this term. A refusal is returned as the error.
@@ -174,7 +181,7 @@ func (l *leader) runTicks() {
 			continue
 		}
 		l.elapsed.Add(int64(tickInterval))
-		l.sessions.updateLateness(l.state.listLiveSessions(), l.getElapsed())
+		l.sessions.UpdateLateness(l.state.listLiveSessions(), l.getElapsed())
 		l.logFailure("expire sessions", l.expireSessions())
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -13,8 +14,7 @@ import (
 const (
 	// loadTimeConstant is that of the exponential average of a group's request rate.
 	loadTimeConstant = 4 * time.Second
-	// A node is overloaded above minBusyRate requests a second and overloadFactor times the mean.
-	minBusyRate    = 1000
+	// A node is overloaded above nodehealth.MinBusyRate requests a second and overloadFactor times the mean.
 	overloadFactor = 1.5
 	// A move must lower the higher load of its two nodes to maxRemainingLoad of the source's.
 	maxRemainingLoad = 0.85
@@ -77,15 +77,15 @@ func (l *leaderLoad) isPinned(group int) bool {
 }
 
 // getExpectedLeader returns the preferred leader of a group or, if that node cannot lead, its substitute.
-func (p *groupPlanner) getExpectedLeader(group int, current health) uint32 {
+func (p *groupPlanner) getExpectedLeader(group int, current nodehealth.Snapshot) uint32 {
 	if preferred := p.layout.Groups[group].NodeIds[0]; p.canLead(preferred) {
 		return preferred
 	}
-	return current.groups[group].GetLeaderId()
+	return current.Groups[group].GetLeaderId()
 }
 
 // measureLoad sets nodeRates and overloadRate.
-func (p *groupPlanner) measureLoad(current health) {
+func (p *groupPlanner) measureLoad(current nodehealth.Snapshot) {
 	var totalRate, nodeCount float64
 	for group := range p.layout.Groups {
 		p.nodeRates[p.getExpectedLeader(group, current)] += p.load.getRate(group)
@@ -96,7 +96,7 @@ func (p *groupPlanner) measureLoad(current health) {
 			nodeCount++
 		}
 	}
-	p.overloadRate = max(minBusyRate, overloadFactor*totalRate/max(nodeCount, 1))
+	p.overloadRate = max(nodehealth.MinBusyRate, overloadFactor*totalRate/max(nodeCount, 1))
 	overloadTimes := make(map[uint32]time.Duration)
 	for id, rate := range p.nodeRates {
 		if startTime, wasOverloaded := p.load.overloadTimes[id]; rate > p.overloadRate && wasOverloaded {
@@ -110,14 +110,14 @@ func (p *groupPlanner) measureLoad(current health) {
 
 // offloadNode returns the shard, and its members, whose change of leader relieves an overloaded
 // node most. It returns nil members if none does enough, as when one shard is all of the load.
-func (p *groupPlanner) offloadNode(source uint32, current health) (bestGroup int, members []uint32) {
+func (p *groupPlanner) offloadNode(source uint32, current nodehealth.Snapshot) (bestGroup int, members []uint32) {
 	if startTime, isOverloaded := p.load.overloadTimes[source]; !isOverloaded || p.load.now-startTime < overloadDelay {
 		return 0, nil
 	}
 	bestPeakRate := maxRemainingLoad * p.nodeRates[source]
 	// Group 0, the control group, keeps its leader.
 	for group := 1; group < len(p.layout.Groups); group++ {
-		if p.getExpectedLeader(group, current) != source || p.load.isPinned(group) || !current.isGroupSettled(group) {
+		if p.getExpectedLeader(group, current) != source || p.load.isPinned(group) || !current.IsGroupSettled(group) {
 			continue
 		}
 		rate := p.load.getRate(group)

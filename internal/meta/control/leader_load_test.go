@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -15,8 +16,8 @@ import (
 // that node 2 leads at first, or -1. It returns the leader moves and the highest load at the end.
 func runUnderLoad(getRate func(index int) uint64, impairedID uint32) (moveCount int, peakRate uint64) {
 	layout := newLayout(12, 0)
-	current := health{clusterMap: &controlpb.ClusterMap{Version: 1, Metadata: layout}}
-	current.isMetadataUp = slices.Repeat([]bool{true}, len(layout.Nodes))
+	current := nodehealth.Snapshot{ClusterMap: &controlpb.ClusterMap{Version: 1, Metadata: layout}}
+	current.IsMetadataUp = slices.Repeat([]bool{true}, len(layout.Nodes))
 	if impairedID != 0 {
 		layout.FindNode(impairedID).Impairment = "its links lose packets"
 	}
@@ -30,28 +31,28 @@ func runUnderLoad(getRate func(index int) uint64, impairedID uint32) (moveCount 
 	var load leaderLoad
 	for now := tickInterval; now < 5*time.Minute; now += tickInterval {
 		nodeRates := make(map[uint32]uint64)
-		current.groups = nil
-		for id, group := range current.clusterMap.Metadata.Groups {
+		current.Groups = nil
+		for id, group := range current.ClusterMap.Metadata.Groups {
 			leaderID := group.NodeIds[0]
 			if leaderID == impairedID {
 				leaderID = group.NodeIds[1]
 			}
 			nodeRates[leaderID] += rates[id]
-			current.groups = append(current.groups, &controlpb.GroupReport{
+			current.Groups = append(current.Groups, &controlpb.GroupReport{
 				IsSettled: true, MemberIds: group.NodeIds, LeaderId: leaderID, Term: uint64(leaderID),
 				RequestCount: rates[id] * uint64(now) / uint64(time.Second),
 			})
 		}
 		peakRate = slices.Max(slices.Collect(maps.Values(nodeRates)))
-		load.recordReports(current.groups, now)
-		editor := newMapEditor(current.clusterMap)
+		load.recordReports(current.Groups, now)
+		editor := newMapEditor(current.ClusterMap)
 		editor.rebalanceGroups(current, &load)
 		for id, group := range editor.next.Metadata.Groups {
-			if group.NodeIds[0] != current.groups[id].MemberIds[0] {
+			if group.NodeIds[0] != current.Groups[id].MemberIds[0] {
 				moveCount++
 			}
 		}
-		current.clusterMap = editor.next
+		current.ClusterMap = editor.next
 	}
 	return moveCount, peakRate
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -39,14 +40,14 @@ func newLinkFixture(nodeCount int) *linkFixture {
 	for _, node := range layout.Nodes {
 		node.Name = fmt.Sprint("meta", node.Id)
 	}
-	l := &leader{links: newLinkMonitor(), logger: slog.New(slog.DiscardHandler)}
+	l := &leader{links: nodehealth.NewLinkMonitor(), logger: slog.New(slog.DiscardHandler)}
 	return &linkFixture{l, &controlpb.ClusterMap{Version: 1, Metadata: layout}, 4}
 }
 
 func (f *linkFixture) sendReport(source uint32, scenario linkScenario) {
-	report, key := &controlpb.ReportLinksRequest{}, observerKey{clientName: fmt.Sprint("mount", source)}
+	report, key := &controlpb.ReportLinksRequest{}, nodehealth.ObserverKey{ClientName: fmt.Sprint("mount", source)}
 	if source < firstClient {
-		report.NodeId, report.DiskLatencyNanoseconds, key = source, int64(time.Millisecond), observerKey{nodeID: source}
+		report.NodeId, report.DiskLatencyNanoseconds, key = source, int64(time.Millisecond), nodehealth.ObserverKey{NodeID: source}
 	}
 	report.CallsPerSecond = scenario.callRates[source]
 	if source == scenario.slowDiskID {
@@ -60,7 +61,7 @@ func (f *linkFixture) sendReport(source uint32, scenario linkScenario) {
 		report.Links = append(report.Links, link)
 	}
 	if source != scenario.stoppedID {
-		f.links.recordReport(key, report)
+		f.links.RecordReport(key, report)
 	}
 }
 
@@ -73,7 +74,7 @@ func (f *linkFixture) runTicks(duration time.Duration, scenario linkScenario) (i
 		for index := range f.clientCount {
 			f.sendReport(firstClient+index, scenario)
 		}
-		f.links.update(f.current, 1, nil)
+		f.links.Update(f.current, 1, nil)
 		editor := newMapEditor(f.current)
 		if f.reconcileMetadataImpairments(editor); editor.isChanged {
 			f.current = editor.next
@@ -89,8 +90,8 @@ func (f *linkFixture) runTicks(duration time.Duration, scenario linkScenario) (i
 
 func (f *linkFixture) formatProblems() (text string) {
 	var problems problemList
-	current := health{clusterMap: f.current, isMetadataUp: make([]bool, len(f.current.Metadata.Nodes))}
-	problems.checkLinks(current, f.links.diagnosis.Load())
+	current := nodehealth.Snapshot{ClusterMap: f.current, IsMetadataUp: make([]bool, len(f.current.Metadata.Nodes))}
+	problems.checkLinks(current, f.links.GetDiagnosis())
 	for _, problem := range problems {
 		text += problem.Description + "\n"
 	}
@@ -182,7 +183,7 @@ func TestLinkReportsMarkOnlyTheImpairedNodes(t *testing.T) {
 			require.Contains(t, f.formatProblems(), scenario.expectedProblem)
 			require.Equal(t, scenario.expectedProblem == "", f.formatProblems() == "")
 
-			require.Equal(t, scenario.expectedImpaired, f.runTicks(recoveryDelay-time.Second, linkScenario{}))
+			require.Equal(t, scenario.expectedImpaired, f.runTicks(nodehealth.RecoveryDelay-time.Second, linkScenario{}))
 			require.Empty(t, f.runTicks(2*time.Second, linkScenario{}))
 			require.Empty(t, f.formatProblems())
 		})
@@ -193,38 +194,18 @@ func TestEachRecurrenceDoublesTheRecoveryDelay(t *testing.T) {
 	f := newLinkFixture(3)
 	for recurrenceCount := range 3 {
 		require.NotEmpty(t, f.runTicks(5*time.Second, linkScenarios["slow disk"]))
-		require.NotEmpty(t, f.runTicks(recoveryDelay<<recurrenceCount-time.Second, linkScenario{}))
+		require.NotEmpty(t, f.runTicks(nodehealth.RecoveryDelay<<recurrenceCount-time.Second, linkScenario{}))
 		require.Empty(t, f.runTicks(2*time.Second, linkScenario{}))
-	}
-}
-
-func TestWitnessesAreFewAndAreReplaced(t *testing.T) {
-	f := newLinkFixture(3)
-	countWitnesses := func(prefix string) (count int) {
-		for index := range 2540 {
-			key := observerKey{clientName: fmt.Sprint(prefix, index)}
-			if f.links.recordReport(key, &controlpb.ReportLinksRequest{}) {
-				count++
-			}
-		}
-		f.links.update(f.current, 1, nil)
-		return count
-	}
-	for _, prefix := range []string{"first", "second"} {
-		require.Less(t, countWitnesses(prefix), 10*witnessCount, "clients that start together")
-		require.Equal(t, witnessCount, countWitnesses(prefix))
-		f.links.now += time.Hour
-		f.links.update(f.current, 1, nil)
 	}
 }
 
 func TestAnotherNodeNamesAClientThatCannotReachTheControlLeader(t *testing.T) {
 	f := newLinkFixture(3)
 	report := &controlpb.ReportLinksRequest{NodeId: 2, CutClients: []string{"mount100 (to meta1)"}}
-	f.links.recordReport(observerKey{nodeID: 2}, report)
-	f.links.update(f.current, 1, nil)
+	f.links.RecordReport(nodehealth.ObserverKey{NodeID: 2}, report)
+	f.links.Update(f.current, 1, nil)
 	require.Contains(t, f.formatProblems(), "fail: mount100 (to meta1)")
-	require.Empty(t, f.links.diagnosis.Load().cutClients, "a relayed fault must not circulate")
+	require.Empty(t, f.links.GetDiagnosis().CutClients, "a relayed fault must not circulate")
 }
 
 func TestIntermittentlySlowClientIsNamed(t *testing.T) {
@@ -241,8 +222,8 @@ func TestCallRateExplainsLatencyForBusyRetention(t *testing.T) {
 	f, scenario := newLinkFixture(3), linkScenarios["delayed node with a high call rate"]
 	require.Empty(t, f.runTicks(5*time.Second, scenario))
 	scenario.callRates = nil
-	require.Empty(t, f.runTicks(busyRetention, scenario))
-	require.Equal(t, []uint32{2}, f.runTicks(2*nodeConfirmationDelay, scenario))
+	require.Empty(t, f.runTicks(nodehealth.BusyRetention, scenario))
+	require.Equal(t, []uint32{2}, f.runTicks(2*nodehealth.NodeConfirmationDelay, scenario))
 }
 
 func TestRateMeterDividesByElapsedTime(t *testing.T) {

@@ -16,8 +16,8 @@ func (l *leader) raiseEpochToLostStamps() error {
 	adoptionEpoch := l.state.adoptionEpoch
 	l.state.mu.RUnlock()
 	var highestStamp uint64
-	for _, storage := range l.getHealth().storage {
-		highestStamp = max(highestStamp, storage.report.GetHighestStamp())
+	for _, storage := range l.getHealth().Storage {
+		highestStamp = max(highestStamp, storage.Report.GetHighestStamp())
 	}
 	epoch := ids.Epoch(min(highestStamp, adoptionEpoch+maxLostStampDistance))
 	if adoptionEpoch == 0 || epoch <= l.GetEpoch() {

@@ -18,12 +18,12 @@ func (l *leader) runMapAnnouncements() {
 		ctx, cancel := context.WithTimeout(l.ctx, mapAnnouncementInterval)
 		current, pool := l.getHealth(), l.shards.client.Endpoint().Pool
 		var calls sync.WaitGroup
-		for index, node := range current.clusterMap.GetMetadata().GetNodes() {
-			if current.isMetadataUp[index] || node.State == controlpb.NodeState_NODE_STATE_REMOVED {
+		for index, node := range current.ClusterMap.GetMetadata().GetNodes() {
+			if current.IsMetadataUp[index] || node.State == controlpb.NodeState_NODE_STATE_REMOVED {
 				continue
 			}
 			calls.Go(func() {
-				if _, err := controlpb.AnnounceMap.Call(ctx, pool, node.Address, current.clusterMap); err != nil {
+				if _, err := controlpb.AnnounceMap.Call(ctx, pool, node.Address, current.ClusterMap); err != nil {
 					l.logger.Debug("cannot announce the cluster map", "node", node.Name, "error", err)
 				}
 			})

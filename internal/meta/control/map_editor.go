@@ -118,7 +118,7 @@ func (l *leader) commitEdits(batch []pendingEdit) (isChanged bool) {
 
 // reconcileMap makes the changes that follow from the heartbeats.
 func (l *leader) reconcileMap(editor *mapEditor) error {
-	current := l.nodes.getHealth(editor.next, l.getElapsed())
+	current := l.nodes.GetHealth(editor.next, l.getElapsed())
 	l.reconcileStorage(editor, current)
 	editor.updateFullness(current, l.logger)
 	if isFreeingSpace := l.history.canEndFullness(current); isFreeingSpace != editor.next.IsFreeingSpace {
@@ -126,7 +126,7 @@ func (l *leader) reconcileMap(editor *mapEditor) error {
 	}
 	l.updateMetadataFullness(editor)
 	l.reconcileMetadataImpairments(editor)
-	l.load.recordReports(current.groups, l.getElapsed())
+	l.load.recordReports(current.Groups, l.getElapsed())
 	if shards := editor.rebalanceGroups(current, &l.load); len(shards) > 0 {
 		l.logger.Info("moving leaders off overloaded metadata nodes", "shards", shards)
 	}
@@ -140,11 +140,11 @@ func (l *leader) setNodeState(
 		return nil, fserr.New(fserr.Invalid, "node name %q or state %d is invalid", request.Name, request.State)
 	}
 	return &controlpb.SetNodeStateResponse{}, l.editMap(ctx, func(editor *mapEditor) error {
-		current := l.nodes.getHealth(editor.next, l.getElapsed())
+		current := l.nodes.GetHealth(editor.next, l.getElapsed())
 		// A name that was removed and added again belongs to its highest id.
 		for _, node := range slices.Backward(editor.next.StorageNodes) {
 			if node.Name == request.Name || node.Address == request.Name {
-				return editor.setStorageState(current.storage[node.Id-1], request)
+				return editor.setStorageState(current.Storage[node.Id-1], request)
 			}
 		}
 		for _, node := range slices.Backward(editor.next.Metadata.Nodes) {

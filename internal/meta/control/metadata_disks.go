@@ -4,27 +4,17 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 )
 
-// getMetadataReport returns a node's last heartbeat to this leader, or nil, and whether the node may be
-// running. That is assumed until the heartbeat timeout expires.
-func (t *nodeTracker) getMetadataReport(id uint32, now time.Duration) (*controlpb.MetadataHeartbeatRequest, bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	last := t.metadata[id]
-	return last.report, now-last.at <= t.heartbeatTimeout
-}
-
-func (l *leader) checkMetadataDisks(p *problemList, current health) {
+func (l *leader) checkMetadataDisks(p *problemList, current nodehealth.Snapshot) {
 	l.checkReplicaWaits(p, current)
 	var stalled, full, low, damaged, unrecorded []string
-	for _, node := range current.clusterMap.GetMetadata().GetNodes() {
-		heartbeat, isRecent := l.nodes.getMetadataReport(node.Id, l.getElapsed())
+	for _, node := range current.ClusterMap.GetMetadata().GetNodes() {
+		heartbeat, isRecent := l.nodes.GetMetadataReport(node.Id, l.getElapsed())
 		disk := heartbeat.GetDisk()
 		if disk == nil || !isRecent || node.State == stateRemoved {
 			continue
@@ -51,7 +41,7 @@ func (l *leader) checkMetadataDisks(p *problemList, current health) {
 		spaceAction)
 	reportNames(p.addWarning, "metadata disks are almost full", low, spaceAction)
 	damageAction := "keep these directories, which may hold the last copy, until all metadata groups are rebuilt"
-	if current.isMetadataReady() && !slices.Contains(current.hasRejoiningMember, true) {
+	if current.IsMetadataReady() && !slices.Contains(current.HasRejoiningMember, true) {
 		damageAction = "check their disks; the nodes are rebuilt and no longer need these directories"
 	}
 	reportNames(p.addWarning, "metadata nodes found damaged files and renamed their directories", damaged, damageAction)

@@ -7,21 +7,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 func TestStatusNamesMetadataDiskFaultsAndProtectsTheLastCopy(t *testing.T) {
 	addresses := []string{"a:1", "b:1", "c:1", "d:1"}
 	clusterMap := &controlpb.ClusterMap{Metadata: controlpb.NewMetadataLayout(addresses, 1, 3)}
-	l := &leader{nodes: newNodeTracker(time.Minute)}
+	l := &leader{nodes: nodehealth.NewTracker(time.Minute)}
 	for index, disk := range []*controlpb.MetadataDiskReport{
 		{IsStalled: true}, {IsLow: true, IsFull: true}, {IsLow: true}, {DamagedDirectories: []string{"raft.damaged-1"}},
 	} {
 		node := clusterMap.Metadata.Nodes[index]
 		node.Name = fmt.Sprint("meta", index)
-		l.nodes.recordMetadata(node.Id, &controlpb.MetadataHeartbeatRequest{Disk: disk}, 0)
+		l.nodes.RecordMetadata(node.Id, &controlpb.MetadataHeartbeatRequest{Disk: disk}, 0)
 	}
-	leaderless := l.nodes.getHealth(clusterMap, 0)
+	leaderless := l.nodes.GetHealth(clusterMap, 0)
 	var problems problemList
 	l.checkMetadataDisks(&problems, leaderless)
 	require.Len(t, problems, 4)

@@ -10,13 +10,14 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-// This file connects the linkMonitor to the calls, to Raft, to the map and to the status.
+// This file connects the nodehealth.LinkMonitor to the calls, to Raft, to the map and to the status.
 
 const maxLinkReportBytes = 16 << 10
 
@@ -33,18 +34,18 @@ func (s *Service) registerLinkMethods(server *rpc.Server) {
 func (s *Service) receiveLinkReport(
 	ctx context.Context, request *controlpb.ReportLinksRequest,
 ) (*controlpb.ReportLinksResponse, error) {
-	caller, key := rpc.GetPeer(ctx), observerKey{nodeID: request.NodeId}
+	caller, key := rpc.GetPeer(ctx), nodehealth.ObserverKey{NodeID: request.NodeId}
 	if (caller.Role == pki.RoleMeta) != (request.NodeId != 0) || request.SizeVT() > maxLinkReportBytes {
 		return nil, fserr.New(fserr.Invalid, "a link report of %d bytes with node id %d is invalid for the role %s",
 			request.SizeVT(), request.NodeId, caller.Role)
 	}
 	if request.NodeId == 0 {
 		// A scoped certificate counts as one observer, whatever host names it gives.
-		if key.clientName = caller.Name; caller.Scope == nil && request.HostName != caller.Name {
-			key.clientName += fmt.Sprintf(" on %.64q", request.HostName)
+		if key.ClientName = caller.Name; caller.Scope == nil && request.HostName != caller.Name {
+			key.ClientName += fmt.Sprintf(" on %.64q", request.HostName)
 		}
 	}
-	return &controlpb.ReportLinksResponse{IsWitness: s.links.recordReport(key, request)}, nil
+	return &controlpb.ReportLinksResponse{IsWitness: s.links.RecordReport(key, request)}, nil
 }
 
 // ProbeLinks probes the metadata nodes, and reports the results to them, until ctx ends.
@@ -52,7 +53,7 @@ func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
 	var callMeter rateMeter
 	server := s.options.Client.Endpoint().Server
 	linkprobe.RunOnMetadataNode(ctx, s.options.Client, func() *controlpb.ReportLinksRequest {
-		cutClients := s.links.diagnosis.Load().cutClients
+		cutClients := s.links.GetDiagnosis().CutClients
 		return &controlpb.ReportLinksRequest{
 			CutClients: cutClients[:min(len(cutClients), maxListedNames)],
 			NodeId:     uint32(host.GetNodeID()), DiskLatencyNanoseconds: int64(host.GetMinAppendLatency()),
@@ -77,12 +78,12 @@ func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
 				controlLeaderID = leaderID
 			}
 		}
-		diagnosis := s.links.update(current.Record(), controlLeaderID, leaderIDs)
+		diagnosis := s.links.Update(current.Record(), controlLeaderID, leaderIDs)
 		var impairedIDs []ids.NodeID
 		for _, node := range current.Record().Metadata.Nodes {
 			isImpaired := node.Impairment != ""
-			if controlLeaderID == 0 || diagnosis.impairments[controlLeaderID].nodeID != 0 {
-				isImpaired = diagnosis.impairments[node.Id].nodeID != 0
+			if controlLeaderID == 0 || diagnosis.Impairments[controlLeaderID].NodeID != 0 {
+				isImpaired = diagnosis.Impairments[node.Id].NodeID != 0
 			}
 			if isImpaired {
 				impairedIDs = append(impairedIDs, ids.NodeID(node.Id))
@@ -94,12 +95,12 @@ func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
 
 // reconcileMetadataImpairments copies this node's diagnosis into the map. A changed reason costs no map version.
 func (l *leader) reconcileMetadataImpairments(editor *mapEditor) {
-	diagnosis := l.links.diagnosis.Load()
-	if diagnosis.impairments == nil {
+	diagnosis := l.links.GetDiagnosis()
+	if diagnosis.Impairments == nil {
 		return
 	}
 	for _, node := range editor.next.Metadata.Nodes {
-		reason := diagnosis.impairments[node.Id].reason
+		reason := diagnosis.Impairments[node.Id].Reason
 		if (reason == "") == (node.Impairment == "") {
 			continue
 		}
@@ -112,18 +113,18 @@ func (l *leader) reconcileMetadataImpairments(editor *mapEditor) {
 }
 
 // checkLinks marks the impaired nodes that run as up in current: one may lack only its link to this leader.
-func (p *problemList) checkLinks(current health, diagnosis linkDiagnosis) {
+func (p *problemList) checkLinks(current nodehealth.Snapshot, diagnosis nodehealth.LinkDiagnosis) {
 	var faulty, distant, recovering []string
-	for index, node := range current.clusterMap.GetMetadata().GetNodes() {
-		fault, isImpaired := diagnosis.impairments[node.Id]
-		if !isImpaired || !current.isMetadataUp[index] && !slices.Contains(diagnosis.runningIDs, node.Id) {
+	for index, node := range current.ClusterMap.GetMetadata().GetNodes() {
+		fault, isImpaired := diagnosis.Impairments[node.Id]
+		if !isImpaired || !current.IsMetadataUp[index] && !slices.Contains(diagnosis.RunningIDs, node.Id) {
 			continue
 		}
-		current.isMetadataUp[index] = true
-		switch label := node.Name + " (" + fault.reason + ")"; {
-		case slices.Contains(diagnosis.recoveringIDs, node.Id):
+		current.IsMetadataUp[index] = true
+		switch label := node.Name + " (" + fault.Reason + ")"; {
+		case slices.Contains(diagnosis.RecoveringIDs, node.Id):
 			recovering = append(recovering, label)
-		case fault.mayBeDistance:
+		case fault.MayBeDistance:
 			distant = append(distant, label)
 		default:
 			faulty = append(faulty, label)
@@ -134,14 +135,29 @@ func (p *problemList) checkLinks(current health, diagnosis linkDiagnosis) {
 	reportNames(p.addWarning, "metadata nodes are distant or impaired, and others lead their groups", distant, action)
 	reportNames(p.addWarning, "metadata nodes were impaired recently", recovering,
 		"wait; their leaderships return by themselves")
-	reportNames(p.addWarning, "metadata nodes lose packets under a high load", diagnosis.lossyBusyNodes,
+	reportNames(p.addWarning, "metadata nodes lose packets under a high load", diagnosis.LossyBusyNodes,
 		"check their load and links")
-	cutClients := slices.Concat(diagnosis.cutClients, diagnosis.relayedCutClients)
+	cutClients := slices.Concat(diagnosis.CutClients, diagnosis.RelayedCutClients)
 	slices.Sort(cutClients)
 	reportNames(p.addError, "links from clients to metadata nodes fail", slices.Compact(cutClients),
 		"check the links, MTU and firewalls between them")
-	reportNames(p.addWarning, "links from clients are slow or lose packets", diagnosis.slowClients,
+	reportNames(p.addWarning, "links from clients are slow or lose packets", diagnosis.SlowClients,
 		"check the load, links, MTU and firewalls of those machines")
-	reportNames(p.addWarning, "storage nodes cannot be reached from clients", diagnosis.failedStorageLinks,
+	reportNames(p.addWarning, "storage nodes cannot be reached from clients", diagnosis.FailedStorageLinks,
 		"check the links, MTU and firewalls between them")
+}
+
+// rateMeter converts the readings of a counter into rates.
+type rateMeter struct {
+	lastCount uint64
+	lastTime  time.Time
+}
+
+// measureRate returns the increase of count per second since the previous call, or 0 for the first.
+func (r *rateMeter) measureRate(count uint64, now time.Time) (rate int64) {
+	if !r.lastTime.IsZero() && now.After(r.lastTime) {
+		rate = int64(float64(count-r.lastCount) / now.Sub(r.lastTime).Seconds())
+	}
+	r.lastCount, r.lastTime = count, now
+	return rate
 }

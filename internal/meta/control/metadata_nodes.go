@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
@@ -27,14 +28,14 @@ func (l *leader) receiveMetadataHeartbeat(
 	}
 	node := findMetadataNode(l.getMap().GetMetadata(), request)
 	if !isRegisteredAs(node, request) {
-		if _, mayRun := l.nodes.getMetadataReport(node.GetId(), l.getElapsed()); mayRun &&
+		if _, mayRun := l.nodes.GetMetadataReport(node.GetId(), l.getElapsed()); mayRun &&
 			node != nil && node.Address != request.Address {
 			return nil, fserr.New(fserr.Invalid, "metadata node %q moves to %s only once it has stopped at %s",
 				node.Name, request.Address, node.Address)
 		}
 		followsLoss := multiraft.GetGeneration(l.term) > 0
 		if node == nil && request.NodeId == 0 {
-			if followsLoss && (l.checkRecovered() != nil || l.getElapsed() < maxHeartbeatTimeout) {
+			if followsLoss && (l.checkRecovered() != nil || l.getElapsed() < nodehealth.MaxHeartbeatTimeout) {
 				return nil, fserr.New(fserr.Unavailable,
 					"metadata node %q gets an id once the nodes of lost commits have registered again", request.Name)
 			}
@@ -52,7 +53,7 @@ func (l *leader) receiveMetadataHeartbeat(
 		l.logger.Info("metadata node registered", "node", node.Id, "name", node.Name, "address", node.Address)
 	}
 	l.confirmation.RecordTimeNs(request.ConfirmedNs)
-	l.nodes.recordMetadata(node.Id, request, l.getElapsed())
+	l.nodes.RecordMetadata(node.Id, request, l.getElapsed())
 	if err := l.revokeNames(ctx, request.RevokedNames); err != nil {
 		return nil, err
 	}
@@ -138,25 +139,8 @@ func (e *mapEditor) registerMetadata(
 	return node, nil
 }
 
-// isGroupSettled reports whether exactly the planned nodes vote in a group.
-func (h health) isGroupSettled(id int) bool {
-	return h.groups[id].GetIsSettled() && slices.Equal(h.groups[id].MemberIds, h.clusterMap.Metadata.Groups[id].NodeIds)
-}
-
-// isMetadataDrained reports whether no group has or is to have a replica on a
-// node. A group without a report may have one.
-func (h health) isMetadataDrained(id uint32) bool {
-	for groupID, group := range h.clusterMap.Metadata.Groups {
-		if report := h.groups[groupID]; report == nil || slices.Contains(group.NodeIds, id) ||
-			slices.Contains(report.VoterIds, id) {
-			return false
-		}
-	}
-	return true
-}
-
 func (e *mapEditor) setMetadataState(
-	node *controlpb.MetadataNode, request *controlpb.SetNodeStateRequest, current health,
+	node *controlpb.MetadataNode, request *controlpb.SetNodeStateRequest, current nodehealth.Snapshot,
 ) error {
 	otherActiveCount := 0
 	for _, other := range e.next.Metadata.Nodes {
@@ -168,19 +152,19 @@ func (e *mapEditor) setMetadataState(
 		return fserr.New(fserr.Invalid, "node %q is the last active metadata node", request.Name)
 	}
 	for id, group := range e.next.Metadata.Groups {
-		if request.State == stateRemoved && current.groups[id] == nil && slices.Contains(group.NodeIds, node.Id) {
+		if request.State == stateRemoved && current.Groups[id] == nil && slices.Contains(group.NodeIds, node.Id) {
 			return fserr.New(fserr.Conflict,
 				"group %d has no leader, and node %q may hold its last copy; restart the group's nodes",
 				id, request.Name)
 		}
 	}
 	if request.State == stateRemoved && node.State == stateActive && otherActiveCount < minMetadataNodeCount &&
-		int(node.Id) <= len(current.isMetadataUp) && current.isMetadataUp[node.Id-1] {
+		int(node.Id) <= len(current.IsMetadataUp) && current.IsMetadataUp[node.Id-1] {
 		return fserr.New(fserr.Invalid,
 			"removing the running node %q would leave %d metadata nodes, expected at least %d; add a node first",
 			request.Name, otherActiveCount, minMetadataNodeCount)
 	}
-	if err := checkStateChange(request, node.State, current.isMetadataDrained(node.Id), otherActiveCount); err != nil ||
+	if err := checkStateChange(request, node.State, current.IsMetadataDrained(node.Id), otherActiveCount); err != nil ||
 		node.State == request.State {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -13,19 +14,19 @@ func TestCopiedStorageDiskDoesNotReplaceItsRunningOriginal(t *testing.T) {
 	clusterMap := &controlpb.ClusterMap{
 		StorageNodes: []*controlpb.StorageNode{{Id: 1, Name: "storage0", Address: "a:1", DiskId: "disk"}},
 	}
-	nodes := newNodeTracker(time.Minute)
-	nodes.recordStorage(1, nil, time.Hour)
+	nodes := nodehealth.NewTracker(time.Minute)
+	nodes.RecordStorage(1, nil, time.Hour)
 	request := &controlpb.RegisterStorageRequest{Name: "storage0", Address: "a:1", DiskId: "disk"}
-	require.NoError(t, nodes.checkStorageMove(clusterMap, request, time.Hour), "a restart")
+	require.NoError(t, nodes.CheckStorageMove(clusterMap, request, time.Hour), "a restart")
 	request.Address = "b:1"
-	require.ErrorContains(t, nodes.checkStorageMove(clusterMap, request, time.Hour), "once it has stopped at a:1")
-	require.NoError(t, nodes.checkStorageMove(clusterMap, request, time.Hour+time.Minute), "a move")
+	require.ErrorContains(t, nodes.CheckStorageMove(clusterMap, request, time.Hour), "once it has stopped at a:1")
+	require.NoError(t, nodes.CheckStorageMove(clusterMap, request, time.Hour+time.Minute), "a move")
 }
 
 func TestForcedRemovalLeavesThreeRunningMetadataNodes(t *testing.T) {
 	clusterMap := &controlpb.ClusterMap{Metadata: controlpb.NewMetadataLayout([]string{"a:1", "b:1", "c:1"}, 1, 3)}
-	current := health{
-		clusterMap: clusterMap, isMetadataUp: []bool{true, true, false}, groups: []*controlpb.GroupReport{{}, {}},
+	current := nodehealth.Snapshot{
+		ClusterMap: clusterMap, IsMetadataUp: []bool{true, true, false}, Groups: []*controlpb.GroupReport{{}, {}},
 	}
 	editor := newMapEditor(clusterMap)
 	removal := &controlpb.SetNodeStateRequest{State: stateRemoved, Force: true}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -17,7 +18,7 @@ const fullMetadataCount, fullStorageCount = 30, 600
 
 func newFullSizeLinkFixture() *linkFixture {
 	f := newLinkFixture(fullMetadataCount)
-	f.clientCount = witnessCount
+	f.clientCount = nodehealth.WitnessCount
 	return f
 }
 
@@ -51,7 +52,7 @@ func TestFaultyMetadataNodeIsFoundDuringCongestion(t *testing.T) {
 			return selectRandomLinks(1, 0.05)(source, target) || selectLinksOf(7)(source, target)
 		}
 		scenario := linkScenario{isAffected: isAffected, editLink: editLink}
-		require.Equal(t, []uint32{7}, newFullSizeLinkFixture().runTicks(2*nodeConfirmationDelay, scenario))
+		require.Equal(t, []uint32{7}, newFullSizeLinkFixture().runTicks(2*nodehealth.NodeConfirmationDelay, scenario))
 	}
 }
 
@@ -80,7 +81,7 @@ func TestSaturatedMetadataNodeIsImpairedOnlyOnceItsCallsStop(t *testing.T) {
 
 // storageOverload models 600 storage nodes that each probe their six neighbours in a ring.
 type storageOverload struct {
-	records faultRecords
+	records nodehealth.FaultRecords
 	now     time.Duration
 }
 
@@ -93,7 +94,7 @@ type storagePhase struct {
 
 // runPhase reports whether any node was impaired during the phase.
 func (o *storageOverload) runPhase(duration time.Duration, phase storagePhase) (wasImpaired bool) {
-	var storage []storageHealth
+	var storage []nodehealth.StorageNode
 	for index := range uint32(fullStorageCount) {
 		id, report := index+1, &controlpb.StorageReport{LoadBytesPerSecond: phase.medianLoad}
 		for _, offset := range []uint32{1, 2, 3, fullStorageCount - 1, fullStorageCount - 2, fullStorageCount - 3} {
@@ -108,14 +109,14 @@ func (o *storageOverload) runPhase(duration time.Duration, phase storagePhase) (
 			})
 		}
 		node := &controlpb.StorageNode{Id: id}
-		storage = append(storage, storageHealth{node: node, report: report, hasHeartbeat: true, isUp: true})
+		storage = append(storage, nodehealth.StorageNode{Node: node, Report: report, HasHeartbeat: true, IsUp: true})
 	}
-	storage[0].report.LoadBytesPerSecond = phase.outlierLoad
+	storage[0].Report.LoadBytesPerSecond = phase.outlierLoad
 	for range duration / time.Second {
 		o.now += time.Second
-		o.records = o.records.trackFaults(storage, o.now)
+		o.records = o.records.TrackFaults(storage, o.now)
 		for _, record := range o.records {
-			wasImpaired = wasImpaired || record.isConfirmedImpairment()
+			wasImpaired = wasImpaired || record.IsConfirmedImpairment()
 		}
 	}
 	return wasImpaired
@@ -132,9 +133,9 @@ func TestStalledStorageNodeIsNamedAndThenImpairedDuringCongestion(t *testing.T) 
 	for _, latency := range []time.Duration{3 * time.Second, failedTransfer} {
 		var o storageOverload
 		stalled := storagePhase{true, latency, 0, 10 << 20}
-		require.False(t, o.runPhase(faultConfirmationDelay+time.Second, stalled))
-		record := o.records[faultSubject{nodeID: 1}]
-		require.True(t, record.hasLasted(record.firstSeen), "status names the node")
+		require.False(t, o.runPhase(nodehealth.FaultConfirmationDelay+time.Second, stalled))
+		record := o.records[nodehealth.FaultSubject{NodeID: 1}]
+		require.True(t, record.HasLasted(record.FirstSeen), "status names the node")
 		require.False(t, o.runPhase(5*time.Second, stalled))
 		require.True(t, o.runPhase(10*time.Second, stalled))
 	}

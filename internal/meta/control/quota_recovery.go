@@ -7,6 +7,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/quota"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -33,7 +34,7 @@ func (c *shardClient) recoverQuotaLimits(ctx context.Context, hasLostCommits []b
 		}
 	}
 	for project, quotas := range limits {
-		if limit := quotas[intactShard].GetLimit(); !isSameUsage(limit, quotas[rootShard].GetLimit()) {
+		if limit := quotas[intactShard].GetLimit(); !quota.IsSameUsage(limit, quotas[rootShard].GetLimit()) {
 			err := c.setQuota(ctx, &namespacepb.SetQuotaRequest{
 				Group: uint32(rootShard), Quota: &namespacepb.Quota{Project: project, Limit: limit},
 				KeepRemoteUsage: true, IsRecovery: true,

@@ -10,6 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/meta/treerepair"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -29,14 +30,14 @@ func (l *leader) checkRecovered() error {
 	return nil
 }
 
-func (l *leader) listUnrecoveredGroups(current health) (groups []int) {
-	for id, report := range current.groups {
+func (l *leader) listUnrecoveredGroups(current nodehealth.Snapshot) (groups []int) {
+	for id, report := range current.Groups {
 		term := report.GetTerm()
 		if ids.GroupID(id) == ids.ControlGroup {
 			term = l.term
 		}
-		generation, recoveryVersion := multiraft.GetGeneration(term), current.clusterMap.GetRecoveryVersion()
-		if report.GetNeedsRecovery() || current.clusterMap.NeedsRecovery(uint32(id), generation, recoveryVersion) {
+		generation, recoveryVersion := multiraft.GetGeneration(term), current.ClusterMap.GetRecoveryVersion()
+		if report.GetNeedsRecovery() || current.ClusterMap.NeedsRecovery(uint32(id), generation, recoveryVersion) {
 			groups = append(groups, id)
 		}
 	}

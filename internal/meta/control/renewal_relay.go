@@ -64,6 +64,6 @@ func (s *Service) RelayRenewals(ctx context.Context) {
 func (l *leader) receiveRelayedRenewals(
 	_ context.Context, request *controlpb.RelayRenewalsRequest,
 ) (*controlpb.RelayRenewalsResponse, error) {
-	l.sessions.recordRelayedRenewals(request.SessionIds, l.getElapsed())
+	l.sessions.RecordRelayedRenewals(request.SessionIds, l.getElapsed())
 	return &controlpb.RelayRenewalsResponse{}, nil
 }

@@ -56,13 +56,13 @@ func (l *leader) runReplacementChecks() {
 func (l *leader) compareIncarnations() {
 	current, confirmingCount := l.getHealth(), 0
 	var silentNodes []*controlpb.StorageNode
-	for _, storage := range current.storage {
+	for _, storage := range current.Storage {
 		switch {
-		case storage.node.State == stateRemoved:
-		case storage.hasHeartbeat:
+		case storage.Node.State == stateRemoved:
+		case storage.HasHeartbeat:
 			confirmingCount++
 		default:
-			silentNodes = append(silentNodes, storage.node)
+			silentNodes = append(silentNodes, storage.Node)
 		}
 	}
 	var addresses []string
@@ -72,7 +72,7 @@ func (l *leader) compareIncarnations() {
 			continue // Only its heartbeat can confirm the metadata.
 		}
 		other := record.DescribeIncarnation()
-		if !other.Replaces(current.clusterMap.DescribeIncarnation()) {
+		if !other.Replaces(current.ClusterMap.DescribeIncarnation()) {
 			confirmingCount++
 		} else if addresses = append(addresses, address); len(addresses) == 1 || earliest.Replaces(other) {
 			earliest = other

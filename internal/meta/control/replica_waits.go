@@ -6,17 +6,18 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-func (l *leader) checkReplicaWaits(p *problemList, current health) {
+func (l *leader) checkReplicaWaits(p *problemList, current nodehealth.Snapshot) {
 	if groups := l.listUnrecoveredGroups(current); len(groups) > 0 {
 		p.addError(fmt.Sprintf("groups %v have not recovered from the declared loss of a disk", groups),
 			"wait; the recovery needs a leader in every group")
 	}
 	var conflicting []string
-	for _, node := range current.clusterMap.GetMetadata().GetNodes() {
-		heartbeat, isRecent := l.nodes.getMetadataReport(node.Id, l.getElapsed())
+	for _, node := range current.ClusterMap.GetMetadata().GetNodes() {
+		heartbeat, isRecent := l.nodes.GetMetadataReport(node.Id, l.getElapsed())
 		if !isRecent || node.State == stateRemoved {
 			continue
 		}
@@ -30,7 +31,7 @@ func (l *leader) checkReplicaWaits(p *problemList, current health) {
 	reportNames(p.addError, "a metadata disk was rolled back, and only these nodes hold the commits that it lost",
 		conflicting, "stop them, move their raft directories aside and start them, to continue without those "+
 			"commits; or do that to the groups' other nodes and run 'vulcan node declare-lost', to return to them")
-	if reason, isLasting := l.findMissingWitnesses(current.clusterMap); isLasting {
+	if reason, isLasting := l.findMissingWitnesses(current.ClusterMap); isLasting {
 		p.addWarning("GC waits for "+reason,
 			"start the awaited nodes; their removal from the cluster also ends the wait")
 	}
@@ -40,7 +41,7 @@ func (l *leader) checkReplicaWaits(p *problemList, current health) {
 // GC would delete their blocks. isLasting is false during the first moments of a node or a term.
 func (l *leader) findMissingWitnesses(clusterMap *controlpb.ClusterMap) (reason string, isLasting bool) {
 	for _, node := range clusterMap.GetMetadata().GetNodes() {
-		heartbeat, mayRun := l.nodes.getMetadataReport(node.Id, l.getElapsed())
+		heartbeat, mayRun := l.nodes.GetMetadataReport(node.Id, l.getElapsed())
 		switch disk := heartbeat.GetDisk(); {
 		case !mayRun || node.State == stateRemoved:
 		case len(disk.GetConflictingGroupIds()) > 0:

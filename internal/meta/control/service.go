@@ -22,6 +22,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -92,7 +93,7 @@ type Service struct {
 
 	options Options
 	metrics *metrics
-	links   *linkMonitor
+	links   *nodehealth.LinkMonitor
 	relay   renewalRelay
 	// group is nil until the node has a replica, and leader unless it leads.
 	group  atomic.Pointer[multiraft.Group]
@@ -102,7 +103,7 @@ type Service struct {
 // NewService registers the control methods on server.
 func NewService(server *rpc.Server, options Options) *Service {
 	options.Policy = options.Policy.applyDefaults()
-	s := &Service{options: options, links: newLinkMonitor()}
+	s := &Service{options: options, links: nodehealth.NewLinkMonitor()}
 	s.state = &state{observeMap: s.installMap}
 	s.metrics = newMetrics(options.Registerer, s)
 

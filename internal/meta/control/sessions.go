@@ -97,9 +97,9 @@ func (l *leader) renewSession(
 		}
 		return nil, fserr.New(fserr.SessionExpired, "session %d has ended", id)
 	}
-	l.sessions.recordRenewal(id, ids.Epoch(request.OldestEpoch), l.getElapsed())
-	l.sessions.startRenewalCall(id, l.getElapsed())
-	defer func() { l.sessions.finishRenewalCall(id, l.getElapsed()) }()
+	l.sessions.RecordRenewal(id, ids.Epoch(request.OldestEpoch), l.getElapsed())
+	l.sessions.StartRenewalCall(id, l.getElapsed())
+	defer func() { l.sessions.FinishRenewalCall(id, l.getElapsed()) }()
 	current, err := l.waitForView(ctx, request.WaitNanoseconds, func(current view) bool {
 		return uint64(current.epoch) > request.KnownEpoch || current.clusterMap.GetVersion() > request.KnownMapVersion
 	})
@@ -129,8 +129,8 @@ func (l *leader) endSessions(ctx context.Context, sessions []uint64) error {
 }
 
 func (l *leader) expireSessions() error {
-	expired := l.sessions.findExpired(l.state.listLiveSessions(), l.GetEpoch(), l.getElapsed(),
-		l.policy.SessionTimeout, l.getHealth().isStorageUnreachable())
+	expired := l.sessions.FindExpired(l.state.listLiveSessions(), l.GetEpoch(), l.getElapsed(),
+		l.policy.SessionTimeout, l.getHealth().IsStorageUnreachable())
 	if len(expired) == 0 {
 		return nil
 	}
@@ -163,7 +163,7 @@ func (l *leader) propagateSessionEnds(ended []uint64, endedBelow ids.SessionID) 
 	if err != nil {
 		return err
 	}
-	l.sessions.forgetSessions(ended)
+	l.sessions.ForgetSessions(ended)
 	_, err = l.propose(l.ctx, &controlpb.Command{
 		Operation: &controlpb.Command_ForgetSessions{ForgetSessions: &controlpb.SessionList{Ids: ended}},
 	})

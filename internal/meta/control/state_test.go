@@ -2,7 +2,6 @@ package control
 
 import (
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -96,36 +95,4 @@ func TestUnknownStateFormatIsRefusedByName(t *testing.T) {
 	require.NoError(t, writeRecord(batch, makeKey(countersTag), &controlpb.Counters{FormatVersion: 9}))
 	require.NoError(t, batch.Commit(nil))
 	require.ErrorContains(t, fixture.Load(fixture.db), "format version 9")
-}
-
-func TestG4UnreportedSessionCountsAsLoggedHorizon(t *testing.T) {
-	tracker, live := newSessionTracker(), []ids.SessionID{1, 2}
-	tracker.recordRenewal(1, 9, 0)
-	horizon, holder := tracker.computeHorizon(live, 10, 4)
-	require.EqualValues(t, 4, horizon)
-	require.EqualValues(t, 2, holder)
-
-	tracker.recordRenewal(2, 10, 0)
-	tracker.recordRenewal(2, 5, 0) // A delayed duplicate.
-	horizon, _ = tracker.computeHorizon(live, 10, 4)
-	require.EqualValues(t, 9, horizon)
-}
-
-func TestG4TimerStartsWhenLeaderFirstSeesSession(t *testing.T) {
-	tracker, live := newSessionTracker(), []ids.SessionID{1, 2, 3, 4, 5}
-	require.Empty(t, tracker.findExpired(live, 1, time.Hour, time.Minute, false))
-	tracker.recordRenewal(2, 1, time.Hour+time.Minute)
-	for _, id := range live[2:] { // Without these renewals, the tracker would detect an outage.
-		tracker.recordRenewal(id, 1, time.Hour+2*time.Minute)
-	}
-	require.Equal(t, []uint64{1}, tracker.findExpired(live, 1, time.Hour+2*time.Minute, time.Minute, false))
-}
-
-func TestG4LaggingSessionExpires(t *testing.T) {
-	tracker, live := newSessionTracker(), []ids.SessionID{1}
-	for _, now := range []time.Duration{0, maxLagTime} {
-		tracker.recordRenewal(1, 1, now)
-		require.Empty(t, tracker.findExpired(live, 2+maxEpochLag, now, time.Minute, false))
-	}
-	require.Equal(t, []uint64{1}, tracker.findExpired(live, 2+maxEpochLag, maxLagTime+time.Second, time.Minute, false))
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -22,17 +23,17 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.GetStatusRequest) (
 
 func (l *leader) buildStatus() *controlpb.Status {
 	counters, current := l.state.view.Load(), l.getHealth()
-	l.nodes.addFollowerReports(current, l.getElapsed())
+	l.nodes.AddFollowerReports(current, l.getElapsed())
 	var problems problemList
-	problems.checkLinks(current, l.links.diagnosis.Load())
+	problems.checkLinks(current, l.links.GetDiagnosis())
 	status := &controlpb.Status{
-		ClusterId:       current.clusterMap.GetClusterId(),
-		MapVersion:      current.clusterMap.GetVersion(),
-		IsMetadataReady: current.isMetadataReady(),
-		MetadataNodes:   current.listMetadataNodes(),
-		StorageNodes:    current.listStorageNodes(),
-		ShardCount:      uint32(max(len(current.groups)-1, 0)),
-		ReplicaCount:    current.clusterMap.GetMetadata().GetReplicaCount(),
+		ClusterId:       current.ClusterMap.GetClusterId(),
+		MapVersion:      current.ClusterMap.GetVersion(),
+		IsMetadataReady: current.IsMetadataReady(),
+		MetadataNodes:   current.ListMetadataNodes(),
+		StorageNodes:    current.ListStorageNodes(),
+		ShardCount:      uint32(max(len(current.Groups)-1, 0)),
+		ReplicaCount:    current.ClusterMap.GetMetadata().GetReplicaCount(),
 		SessionCount:    uint32(len(l.state.listLiveSessions())),
 		Usage:           l.sumUsage(current),
 		Epoch:           uint64(counters.epoch),
@@ -44,7 +45,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 	l.checkStorage(&problems, current)
 	l.checkRenewals(&problems)
 	l.checkClocks(&problems)
-	l.checkClusterVersion(&problems, current.clusterMap)
+	l.checkClusterVersion(&problems, current.ClusterMap)
 	problems.checkDrains(slices.Concat(status.MetadataNodes, status.StorageNodes))
 	l.checkHistory(&problems, current)
 	l.checkReclaimBacklog(&problems)
@@ -54,52 +55,6 @@ func (l *leader) buildStatus() *controlpb.Status {
 	}
 	status.Problems = problems
 	return status
-}
-
-func (h health) isMetadataReady() bool {
-	for index, node := range h.clusterMap.GetMetadata().GetNodes() {
-		if node.State != stateRemoved && !h.isMetadataUp[index] {
-			return false
-		}
-	}
-	return !slices.Contains(h.groups, nil)
-}
-
-func (h health) listMetadataNodes() []*controlpb.NodeStatus {
-	var nodes []*controlpb.NodeStatus
-	for index, node := range h.clusterMap.GetMetadata().GetNodes() {
-		if node.State == stateRemoved {
-			continue
-		}
-		status := &controlpb.NodeStatus{
-			Id: node.Id, Name: node.Name, Address: node.Address, FailureDomain: node.FailureDomain, State: node.State,
-			IsUp: h.isMetadataUp[index], IsDrained: h.isMetadataDrained(node.Id),
-		}
-		for _, group := range h.groups {
-			if slices.Contains(group.GetVoterIds(), node.Id) {
-				status.ReplicaCount++
-			}
-			if group.GetLeaderId() == node.Id {
-				status.LeaderCount++
-			}
-		}
-		nodes = append(nodes, status)
-	}
-	return nodes
-}
-
-func (h health) listStorageNodes() []*controlpb.NodeStatus {
-	var nodes []*controlpb.NodeStatus
-	for _, storage := range h.storage {
-		if node := storage.node; node.State != stateRemoved {
-			nodes = append(nodes, &controlpb.NodeStatus{
-				Id: node.Id, Name: node.Name, Address: node.Address,
-				FailureDomain: node.FailureDomain, State: node.State,
-				IsUp: storage.isUp, IsDrained: storage.isDrained(h.clusterMap.CleanVersion), Report: storage.report,
-			})
-		}
-	}
-	return nodes
 }
 
 type problemList []*controlpb.Problem
@@ -124,19 +79,19 @@ func reportNames(add func(description, action string), subject string, names []s
 	add(description, action)
 }
 
-func (p *problemList) checkMetadata(current health) {
-	layout := current.clusterMap.GetMetadata()
+func (p *problemList) checkMetadata(current nodehealth.Snapshot) {
+	layout := current.ClusterMap.GetMetadata()
 	var down, leaderless, unsettled []string
 	for index, node := range layout.GetNodes() {
-		if node.State != stateRemoved && !current.isMetadataUp[index] {
+		if node.State != stateRemoved && !current.IsMetadataUp[index] {
 			down = append(down, strings.TrimSpace(node.Name+" ("+node.Address+")"))
 		}
 	}
 	isRemoved := func(id uint32) bool { return layout.FindNode(id).GetState() == stateRemoved }
-	for id, report := range current.groups {
+	for id, report := range current.Groups {
 		if report == nil {
 			leaderless = append(leaderless, fmt.Sprint(id))
-		} else if !current.isGroupSettled(id) || current.hasRejoiningMember[id] ||
+		} else if !current.IsGroupSettled(id) || current.HasRejoiningMember[id] ||
 			len(report.VoterIds) < getTargetGroupSize(layout) || len(report.VoterIds) > int(layout.ReplicaCount) ||
 			slices.ContainsFunc(report.VoterIds, isRemoved) {
 			unsettled = append(unsettled, fmt.Sprint(id))

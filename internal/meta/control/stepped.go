@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/session"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -39,17 +40,17 @@ type SteppedLeader struct{ leader *leader }
 
 // BeginTerm returns a leader to which no session has reported.
 func (s SteppedState) BeginTerm() SteppedLeader {
-	return SteppedLeader{&leader{state: s.state, sessions: newSessionTracker()}}
+	return SteppedLeader{&leader{state: s.state, sessions: session.NewTracker()}}
 }
 
 // RecordRenewal records a session's report at the leader's time now.
 func (l SteppedLeader) RecordRenewal(id ids.SessionID, oldestEpoch ids.Epoch, now time.Duration) {
-	l.leader.sessions.recordRenewal(id, oldestEpoch, now)
+	l.leader.sessions.RecordRenewal(id, oldestEpoch, now)
 }
 
 // FindExpiredSessions returns the sessions to end at the leader's time now.
 func (l SteppedLeader) FindExpiredSessions(now, timeout time.Duration) []uint64 {
-	return l.leader.sessions.findExpired(l.leader.state.listLiveSessions(), l.leader.GetEpoch(), now, timeout, false)
+	return l.leader.sessions.FindExpired(l.leader.state.listLiveSessions(), l.leader.GetEpoch(), now, timeout, false)
 }
 
 // ComputeHorizon returns the lowest epoch of any live session (G4).

@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -46,7 +47,7 @@ func (f *mapFixture) listNodeIDs(isSelected func(*controlpb.StorageNode) bool) (
 
 func (f *mapFixture) formatStorageProblems() (text string) {
 	var problems problemList
-	f.leader.checkStorage(&problems, f.leader.nodes.getHealth(f.current, f.leader.getElapsed()))
+	f.leader.checkStorage(&problems, f.leader.nodes.GetHealth(f.current, f.leader.getElapsed()))
 	for _, problem := range problems {
 		text += problem.Description + " -> " + problem.Action + "\n"
 	}
@@ -178,10 +179,10 @@ func TestProbesTakeOutOnlyTheImpairedNodes(t *testing.T) {
 			require.Equal(t, scenario.expectedDown, f.listNodeIDs((*controlpb.StorageNode).GetOut))
 
 			f.reportProbes(probeScenario{})
-			f.runTicks(recoveryDelay - time.Second)
+			f.runTicks(nodehealth.RecoveryDelay - time.Second)
 			require.Equal(t, scenario.expectedDown, f.listNodeIDs((*controlpb.StorageNode).GetDown))
 			f.runTicks(2 * time.Second)
-			require.Len(t, f.listNodeIDs(hasWeight), 12)
+			require.Len(t, f.listNodeIDs((*controlpb.StorageNode).HasWeight), 12)
 			require.Empty(t, f.listNodeIDs((*controlpb.StorageNode).GetDown))
 		})
 	}
@@ -192,7 +193,7 @@ func TestBriefProbeFailuresChangeNoMap(t *testing.T) {
 	initialVersion := f.current.Version
 	for range 5 {
 		f.reportProbes(probeScenarios["isolated node"])
-		f.runTicks(faultConfirmationDelay - time.Second)
+		f.runTicks(nodehealth.FaultConfirmationDelay - time.Second)
 		require.Empty(t, f.formatStorageProblems())
 		f.reportProbes(probeScenario{})
 		f.runTicks(time.Second)
@@ -204,23 +205,23 @@ func TestNodeThatKeepsRestartingGoesOut(t *testing.T) {
 	f := newRackFixture(t, 4)
 	for range 25 {
 		require.NoError(t, f.register(&controlpb.RegisterStorageRequest{Name: "storage1", CapacityBytes: 1 << 40}))
-		f.leader.nodes.recordStart(1, false, f.leader.getElapsed())
+		f.leader.nodes.RecordStart(1, false, f.leader.getElapsed())
 		f.runTicks(7*time.Second, 1)
 	}
 	require.Equal(t, []uint32{1}, f.listNodeIDs((*controlpb.StorageNode).GetOut))
 	require.Contains(t, f.formatStorageProblems(), "storage1 (its process keeps restarting)")
-	f.runTicks(maxRestartGap + recoveryDelay)
-	require.Len(t, f.listNodeIDs(hasWeight), 12)
+	f.runTicks(nodehealth.MaxRestartGap + nodehealth.RecoveryDelay)
+	require.Len(t, f.listNodeIDs((*controlpb.StorageNode).HasWeight), 12)
 }
 
 func TestDiskChangesAreNoRestartLoop(t *testing.T) {
 	f := newRackFixture(t, 4)
 	for range 25 {
-		f.leader.nodes.recordStart(1, true, f.leader.getElapsed())
+		f.leader.nodes.RecordStart(1, true, f.leader.getElapsed())
 		f.runTicks(7 * time.Second)
 	}
 	require.Empty(t, f.formatStorageProblems())
-	require.Len(t, f.listNodeIDs(hasWeight), 12)
+	require.Len(t, f.listNodeIDs((*controlpb.StorageNode).HasWeight), 12)
 }
 
 func TestNewLeaderKeepsAnImpairment(t *testing.T) {
@@ -318,8 +319,8 @@ func TestOnlyAReplacementDiskTakesOverAName(t *testing.T) {
 func TestSweepIsCountedOnceDespiteReorderedHeartbeats(t *testing.T) {
 	nodes := newRackFixture(t, 4).leader.nodes
 	for _, epoch := range []uint64{0, 1, 0, 1} {
-		nodes.recordStorage(1, &controlpb.StorageReport{SweptEpoch: epoch, SweptBlockCount: 10 * epoch}, 0)
+		nodes.RecordStorage(1, &controlpb.StorageReport{SweptEpoch: epoch, SweptBlockCount: 10 * epoch}, 0)
 	}
-	blockCount, _ := nodes.getSweptTotals()
+	blockCount, _ := nodes.GetSweptTotals()
 	require.EqualValues(t, 10, blockCount)
 }

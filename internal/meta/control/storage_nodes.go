@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/mountpoint"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -44,11 +45,11 @@ func (l *leader) registerStorage(
 	err := l.editMap(ctx, func(editor *mapEditor) (err error) {
 		// The node may have been replaced after the backup.
 		isRecordOutdated := request.ClusterId != "" && slices.Contains(l.listUnregisteredNodes(), request.Name)
-		if err := l.nodes.checkStorageMove(editor.next, request, l.getElapsed()); err != nil {
+		if err := l.nodes.CheckStorageMove(editor.next, request, l.getElapsed()); err != nil {
 			return err
 		}
 		if id, err = editor.registerStorage(request, isRecordOutdated); err == nil {
-			l.nodes.recordStart(id, request.IsDiskChange, l.getElapsed())
+			l.nodes.RecordStart(id, request.IsDiskChange, l.getElapsed())
 		}
 		return err
 	})
@@ -79,7 +80,7 @@ func (l *leader) receiveStorageHeartbeat(
 		}
 		return nil, err
 	}
-	l.nodes.recordStorage(request.NodeId, request.Report, l.getElapsed())
+	l.nodes.RecordStorage(request.NodeId, request.Report, l.getElapsed())
 	wait := min(request.WaitNanoseconds, int64(l.policy.DownTimeout/pollsPerTimeout))
 	current, err := l.waitForView(ctx, wait, func(current view) bool {
 		return current.clusterMap.GetVersion() > request.KnownMapVersion ||
@@ -140,7 +141,7 @@ func (e *mapEditor) registerStorage(request *controlpb.RegisterStorageRequest, i
 		node.CapacityBytes, node.BalancedWeight = request.CapacityBytes, 0
 	}
 	node.DiskId, node.MountPoint, node.RegisteredVersion = request.DiskId, request.MountPoint, e.next.Version
-	if node.Impairment != restartLoopReason {
+	if node.Impairment != nodehealth.RestartLoopReason {
 		e.markUp(node)
 	}
 	return node.Id, nil
@@ -196,26 +197,17 @@ func (e *mapEditor) updateWeight(node *controlpb.StorageNode) {
 	e.next.RepairVersion = e.next.Version
 }
 
-func hasWeight(node *controlpb.StorageNode) bool {
-	return len(node.Weights) > 0 && node.Weights[len(node.Weights)-1].Weight > 0
-}
-
-// isExpected reports whether the cluster waits for the reports of a node.
-func isExpected(node *controlpb.StorageNode) bool {
-	return node.State != stateRemoved && !node.Out
-}
-
 // advanceCleanVersion drops the layouts that every expected node has repaired
 // past (B3). A down node delays that until it returns or is out.
-func (e *mapEditor) advanceCleanVersion(storage []storageHealth) {
+func (e *mapEditor) advanceCleanVersion(storage []nodehealth.StorageNode) {
 	cleanVersion := e.next.Version - 1
 	for _, current := range storage {
-		if isExpected(current.node) {
-			cleanVersion = min(cleanVersion, current.report.GetCleanVersion())
+		if current.Node.IsExpected() {
+			cleanVersion = min(cleanVersion, current.Report.GetCleanVersion())
 		}
 	}
 	for _, current := range storage {
-		if current.node.GetWeightAt(cleanVersion).GetVersion() > e.next.CleanVersion {
+		if current.Node.GetWeightAt(cleanVersion).GetVersion() > e.next.CleanVersion {
 			e.next.CleanVersion, e.isChanged = cleanVersion, true
 			return
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -26,8 +27,8 @@ type mapFixture struct {
 func newMapFixture(t *testing.T, storageCount int) *mapFixture {
 	policy := Policy{}.applyDefaults()
 	fixture := &mapFixture{t: t, current: placementtest.NewRecord(), leader: &leader{
-		links:  newLinkMonitor(),
-		policy: policy, nodes: newNodeTracker(policy.DownTimeout), logger: slog.New(slog.DiscardHandler),
+		links:  nodehealth.NewLinkMonitor(),
+		policy: policy, nodes: nodehealth.NewTracker(policy.DownTimeout), logger: slog.New(slog.DiscardHandler),
 	}}
 	for index := range storageCount {
 		require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{
@@ -61,8 +62,8 @@ func (f *mapFixture) register(request *controlpb.RegisterStorageRequest) error {
 
 func (f *mapFixture) setState(id int, state controlpb.NodeState, force bool) error {
 	return f.editMap(func(editor *mapEditor) error {
-		current := f.leader.nodes.getHealth(editor.next, f.leader.getElapsed())
-		return editor.setStorageState(current.storage[id-1], &controlpb.SetNodeStateRequest{State: state, Force: force})
+		current := f.leader.nodes.GetHealth(editor.next, f.leader.getElapsed())
+		return editor.setStorageState(current.Storage[id-1], &controlpb.SetNodeStateRequest{State: state, Force: force})
 	})
 }
 
@@ -75,7 +76,7 @@ func (f *mapFixture) advanceTime(duration time.Duration, unresponsive ...uint32)
 			if f.editReport != nil {
 				f.editReport(node.Id, report)
 			}
-			f.leader.nodes.recordStorage(node.Id, report, f.leader.getElapsed())
+			f.leader.nodes.RecordStorage(node.Id, report, f.leader.getElapsed())
 		}
 	}
 	require.NoError(f.t, f.editMap(f.leader.reconcileMap))
@@ -89,13 +90,13 @@ func TestUnresponsiveNodeGoesDownThenOutAndReturns(t *testing.T) {
 	require.Equal(t, repairVersion, fixture.current.RepairVersion, "a down node must not move blocks")
 
 	fixture.advanceTime(time.Minute, 1)
-	require.False(t, hasWeight(fixture.current.StorageNodes[0]))
+	require.False(t, fixture.current.StorageNodes[0].HasWeight())
 	fixture.advanceTime(time.Second, 1)
 	fixture.advanceTime(time.Second, 1)
 	require.True(t, fixture.current.StorageNodes[0].IsEvacuated)
 
 	fixture.advanceTime(time.Second)
-	require.True(t, hasWeight(fixture.current.StorageNodes[0]))
+	require.True(t, fixture.current.StorageNodes[0].HasWeight())
 	require.Len(t, fixture.current.StorageNodes[0].Weights, 2, "history before the clean version is dropped")
 }
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -24,16 +25,16 @@ type nodeSetUsage struct {
 	usedBytes, availableBytes float64
 }
 
-func (u *nodeSetUsage) addNode(storage storageHealth) {
-	if !storage.isUp {
+func (u *nodeSetUsage) addNode(storage nodehealth.StorageNode) {
+	if !storage.IsUp {
 		u.downCount++
-		u.downCapacityBytes += float64(storage.node.CapacityBytes)
+		u.downCapacityBytes += float64(storage.Node.CapacityBytes)
 		return
 	}
 	u.upCount++
-	u.upCapacityBytes += float64(storage.node.CapacityBytes)
-	u.usedBytes += float64(storage.report.GetUsedBytes())
-	u.availableBytes += float64(storage.report.GetAvailableBytes())
+	u.upCapacityBytes += float64(storage.Node.CapacityBytes)
+	u.usedBytes += float64(storage.Report.GetUsedBytes())
+	u.availableBytes += float64(storage.Report.GetAvailableBytes())
 }
 
 // wouldFill reports whether the nodes that are up lack the space for the blocks of the
@@ -46,17 +47,17 @@ func (u nodeSetUsage) wouldFill() bool {
 // outage describes the nodes that are down but not out.
 type outage struct {
 	cluster nodeSetUsage
-	domains map[domainKey]nodeSetUsage
+	domains map[nodehealth.DomainKey]nodeSetUsage
 }
 
-func measureOutage(storage []storageHealth) outage {
-	result := outage{domains: make(map[domainKey]nodeSetUsage)}
+func measureOutage(storage []nodehealth.StorageNode) outage {
+	result := outage{domains: make(map[nodehealth.DomainKey]nodeSetUsage)}
 	for _, current := range storage {
-		if hasWeight(current.node) {
+		if current.Node.HasWeight() {
 			result.cluster.addNode(current)
-			domain := result.domains[getDomainKey(current.node)]
+			domain := result.domains[nodehealth.GetDomainKey(current.Node)]
 			domain.addNode(current)
-			result.domains[getDomainKey(current.node)] = domain
+			result.domains[nodehealth.GetDomainKey(current.Node)] = domain
 		}
 	}
 	return result
@@ -64,11 +65,11 @@ func measureOutage(storage []storageHealth) outage {
 
 // shouldWaitFor reports whether a node that is down stays in until Policy.DomainOutTimeout.
 func (o outage) shouldWaitFor(node *controlpb.StorageNode) bool {
-	cluster, domain := o.cluster, o.domains[getDomainKey(node)]
+	cluster, domain := o.cluster, o.domains[nodehealth.GetDomainKey(node)]
 	isDomainDown := domain.downCount > max(domain.upCount, 1)
 	isLarge := cluster.downCount > 1 &&
 		cluster.downCapacityBytes >= minOutageFraction*(cluster.upCapacityBytes+cluster.downCapacityBytes)
 	// With as many domains as copies, the rest of a domain takes all of its blocks.
 	wouldFill := cluster.wouldFill() || len(o.domains) == placement.CopyCount && domain.wouldFill()
-	return hasWeight(node) && (isDomainDown || isLarge) && wouldFill
+	return node.HasWeight() && (isDomainDown || isLarge) && wouldFill
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -13,10 +14,10 @@ import (
 // copies of a block are on nodes that are out. Only an audit, which starts from the
 // marks of a GC cycle, shows that the disk of such a node is no longer needed.
 
-func (e *mapEditor) setStorageState(current storageHealth, request *controlpb.SetNodeStateRequest) error {
-	node, otherActiveCount := current.node, 0
+func (e *mapEditor) setStorageState(current nodehealth.StorageNode, request *controlpb.SetNodeStateRequest) error {
+	node, otherActiveCount := current.Node, 0
 	for _, other := range e.next.StorageNodes {
-		if other != node && other.State == stateActive && hasWeight(other) {
+		if other != node && other.State == stateActive && other.HasWeight() {
 			otherActiveCount++
 		}
 	}
@@ -32,7 +33,7 @@ func (e *mapEditor) setStorageState(current storageHealth, request *controlpb.Se
 		return fserr.New(fserr.Conflict, "node %q still holds data, possibly the last copy of some blocks; "+
 			"start it with its disk, or wait until 'vulcan status' reports that other nodes own its blocks", node.Name)
 	}
-	err := checkStateChange(request, node.State, current.isDrained(e.next.CleanVersion), otherActiveCount)
+	err := checkStateChange(request, node.State, current.IsDrained(e.next.CleanVersion), otherActiveCount)
 	if err != nil {
 		return err
 	}
@@ -60,75 +61,52 @@ func (e *mapEditor) acceptsBlocks(node *controlpb.StorageNode) bool {
 // updateDrains pauses or continues the drains after other nodes have gone down or returned.
 func (e *mapEditor) updateDrains() {
 	for _, node := range e.next.StorageNodes {
-		if node.State == stateDraining && hasWeight(node) != e.acceptsBlocks(node) {
+		if node.State == stateDraining && node.HasWeight() != e.acceptsBlocks(node) {
 			e.updateWeight(e.editStorageNode(node.Id))
 		}
 	}
 }
 
-// isDrained reports whether other nodes are known to have every block of the node.
-func (h storageHealth) isDrained(cleanVersion uint64) bool {
-	if h.hasUnreachableBlocks() {
-		return h.node.IsEvacuated
-	}
-	// The clean version may have passed the node while it was out, so its own counts too.
-	return !hasWeight(h.node) && getWeightVersion(h.node) <= min(cleanVersion, h.report.GetCleanVersion())
-}
-
-// getWeightVersion returns the map version of the last change to the weight of node.
-func getWeightVersion(node *controlpb.StorageNode) uint64 {
-	if len(node.Weights) == 0 {
-		return 0
-	}
-	return node.Weights[len(node.Weights)-1].Version
-}
-
-// hasUnreachableBlocks reports whether the node is out or has an unusable disk.
-func (h storageHealth) hasUnreachableBlocks() bool {
-	isUnusable := func(disk *controlpb.DiskReport) bool { return disk.Fault != "" }
-	return h.node.Out || slices.ContainsFunc(h.report.GetDisks(), isUnusable)
-}
-
-func needsAudit(storage storageHealth) bool {
-	node := storage.node
-	return node.State != stateRemoved && !hasWeight(node) && storage.hasUnreachableBlocks() && !node.IsEvacuated
+func needsAudit(storage nodehealth.StorageNode) bool {
+	node := storage.Node
+	return node.State != stateRemoved && !node.HasWeight() && storage.HasUnreachableBlocks() && !node.IsEvacuated
 }
 
 // getAuditVersion returns the map version from which a GC cycle can audit the nodes
 // that are out. It returns 0 if none needs that, or repair has not completed.
-func (h health) getAuditVersion() (version uint64) {
-	for _, node := range h.clusterMap.GetStorageNodes() {
-		version = max(version, getWeightVersion(node))
+func getAuditVersion(h nodehealth.Snapshot) (version uint64) {
+	for _, node := range h.ClusterMap.GetStorageNodes() {
+		version = max(version, node.GetWeightVersion())
 	}
-	if version > h.clusterMap.GetCleanVersion() || !slices.ContainsFunc(h.storage, needsAudit) {
+	if version > h.ClusterMap.GetCleanVersion() || !slices.ContainsFunc(h.Storage, needsAudit) {
 		return 0
 	}
 	return version
 }
 
 // isAuditDue reports whether a node that is out waits for the cycle after last.
-func (h health) isAuditDue(last *controlpb.GCCycle) bool {
-	return last.GetMapVersion() < h.getAuditVersion()
+func isAuditDue(h nodehealth.Snapshot, last *controlpb.GCCycle) bool {
+	return last.GetMapVersion() < getAuditVersion(h)
 }
 
 // markEvacuatedNodes records that the nodes which are out hold no block that the others lack.
-func (e *mapEditor) markEvacuatedNodes(current health) {
-	version := current.getAuditVersion()
+func (e *mapEditor) markEvacuatedNodes(current nodehealth.Snapshot) {
+	version := getAuditVersion(current)
 	if version == 0 {
 		return
 	}
-	for _, storage := range current.storage {
-		if !hasWeight(storage.node) {
+	for _, storage := range current.Storage {
+		if !storage.Node.HasWeight() {
 			continue
 		}
-		if report := storage.report; !storage.isUp || report.GetAuditedVersion() < version ||
+		if report := storage.Report; !storage.IsUp || report.GetAuditedVersion() < version ||
 			report.RequestedBlockCount > 0 || report.DegradedBlockCount > 0 {
 			return
 		}
 	}
-	for _, storage := range current.storage {
+	for _, storage := range current.Storage {
 		if needsAudit(storage) {
-			e.editStorageNode(storage.node.Id).IsEvacuated = true
+			e.editStorageNode(storage.Node.Id).IsEvacuated = true
 		}
 	}
 }

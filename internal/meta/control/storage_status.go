@@ -6,13 +6,14 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
 // checkStorage adds the problems of the storage nodes. No action may give up a disk
 // that can hold the last copy of a block.
-func (l *leader) checkStorage(problems *problemList, current health) {
+func (l *leader) checkStorage(problems *problemList, current nodehealth.Snapshot) {
 	problems.checkFullness(current)
 	problems.checkWritableNodes(current)
 	problems.checkDownNodes(current, l.policy)
@@ -21,12 +22,12 @@ func (l *leader) checkStorage(problems *problemList, current health) {
 	problems.checkRepair(current)
 }
 
-func (p *problemList) checkWritableNodes(current health) {
-	writableCount, domains := 0, make(map[domainKey]bool)
-	for _, storage := range current.storage {
-		if storage.isUp && hasWeight(storage.node) {
+func (p *problemList) checkWritableNodes(current nodehealth.Snapshot) {
+	writableCount, domains := 0, make(map[nodehealth.DomainKey]bool)
+	for _, storage := range current.Storage {
+		if storage.IsUp && storage.Node.HasWeight() {
 			writableCount++
-			domains[getDomainKey(storage.node)] = true
+			domains[nodehealth.GetDomainKey(storage.Node)] = true
 		}
 	}
 	if writableCount < placement.CopyCount {
@@ -42,10 +43,10 @@ func (p *problemList) checkWritableNodes(current health) {
 	}
 }
 
-func (p *problemList) checkDownNodes(current health, policy Policy) {
+func (p *problemList) checkDownNodes(current nodehealth.Snapshot, policy Policy) {
 	var down, impaired, deferred, unaudited, evacuated []string
-	for _, storage := range current.storage {
-		node, label := storage.node, storage.node.Name
+	for _, storage := range current.Storage {
+		node, label := storage.Node, storage.Node.Name
 		if node.Impairment != "" {
 			label += " (" + node.Impairment + ")"
 		}
@@ -55,17 +56,17 @@ func (p *problemList) checkDownNodes(current health, policy Policy) {
 			evacuated = append(evacuated, label)
 		case node.Out:
 			unaudited = append(unaudited, label)
-		case storage.isUp:
+		case storage.IsUp:
 		case node.IsOutDeferred:
 			deferred = append(deferred, label)
-		case storage.hasHeartbeat:
+		case storage.HasHeartbeat:
 			impaired = append(impaired, label)
 		default:
 			down = append(down, label)
 		}
 	}
 	consequence := fmt.Sprintf("; otherwise their blocks are copied to other nodes after %s", policy.OutTimeout)
-	if !canTakeNodesOut(current.storage) {
+	if !canTakeNodesOut(current.Storage) {
 		consequence = "; too few nodes are up to take over their blocks, so keep their disks"
 	}
 	reportNames(p.addError, "storage nodes are down", down, "restart them"+consequence)
@@ -76,7 +77,7 @@ func (p *problemList) checkDownNodes(current health, policy Policy) {
 			"until they have been down for %s, only blocks with one copy left are repaired",
 		policy.DomainOutTimeout))
 	addUnaudited := p.addError
-	if current.clusterMap.GetClusterVersion() < version.Format2 {
+	if current.ClusterMap.GetClusterVersion() < version.Format2 {
 		addUnaudited = p.addWarning // Release 0.3.0 reports no audits, and an error would stop its upgrade.
 	}
 	reportNames(addUnaudited, "storage nodes are out, and may hold the last copy of some blocks", unaudited,
@@ -86,15 +87,15 @@ func (p *problemList) checkDownNodes(current health, policy Policy) {
 }
 
 // checkProbes adds the faults that make no node count as down.
-func (p *problemList) checkProbes(current health, faults faultRecords) {
+func (p *problemList) checkProbes(current nodehealth.Snapshot, faults nodehealth.FaultRecords) {
 	var links, slow []string
 	for subject, fault := range faults {
 		switch {
-		case !fault.hasLasted(fault.firstSeen) || int(subject.nodeID) > len(current.storage):
-		case fault.kind == faultLink:
-			links = append(links, fault.reason)
-		case current.storage[subject.nodeID-1].isUp:
-			slow = append(slow, current.storage[subject.nodeID-1].node.Name+" ("+fault.reason+")")
+		case !fault.HasLasted(fault.FirstSeen) || int(subject.NodeID) > len(current.Storage):
+		case fault.Kind == nodehealth.FaultLink:
+			links = append(links, fault.Reason)
+		case current.Storage[subject.NodeID-1].IsUp:
+			slow = append(slow, current.Storage[subject.NodeID-1].Node.Name+" ("+fault.Reason+")")
 		}
 	}
 	slices.Sort(links)
@@ -105,17 +106,17 @@ func (p *problemList) checkProbes(current health, faults faultRecords) {
 }
 
 // checkDataDirectories adds the failed and the slow disks of nodes that have working ones.
-func (p *problemList) checkDataDirectories(current health) {
+func (p *problemList) checkDataDirectories(current nodehealth.Snapshot) {
 	var failed, slow []string
-	for _, storage := range current.storage {
-		latencyLimit := max(slowFactor*storage.report.GetDiskLatencyNanoseconds(), int64(controlpb.MinSlowLatency))
-		for _, disk := range storage.report.GetDisks() {
+	for _, storage := range current.Storage {
+		latencyLimit := nodehealth.ComputeSlowLimit(storage.Report.GetDiskLatencyNanoseconds(), controlpb.MinSlowLatency)
+		for _, disk := range storage.Report.GetDisks() {
 			switch {
-			case !storage.isUp:
+			case !storage.IsUp:
 			case disk.Fault != "":
-				failed = append(failed, fmt.Sprintf("%s:%s (%.200s)", storage.node.Name, disk.Directory, disk.Fault))
+				failed = append(failed, fmt.Sprintf("%s:%s (%.200s)", storage.Node.Name, disk.Directory, disk.Fault))
 			case disk.LatencyNanoseconds > latencyLimit:
-				slow = append(slow, storage.node.Name+":"+disk.Directory)
+				slow = append(slow, storage.Node.Name+":"+disk.Directory)
 			}
 		}
 	}
@@ -124,26 +125,26 @@ func (p *problemList) checkDataDirectories(current health) {
 	reportNames(p.addWarning, "disks are far slower than the others of their node", slow, "check or replace them")
 }
 
-func (p *problemList) checkRepair(current health) {
+func (p *problemList) checkRepair(current nodehealth.Snapshot) {
 	var repairing, faults, full []string
 	var degradedCount, requestedCount, unavailableCount uint64
-	for _, storage := range current.storage {
-		if !isExpected(storage.node) || !storage.isUp {
+	for _, storage := range current.Storage {
+		if !storage.Node.IsExpected() || !storage.IsUp {
 			continue
 		}
-		if storage.report.GetCleanVersion() < current.clusterMap.RepairVersion {
-			repairing = append(repairing, storage.node.Name)
+		if storage.Report.GetCleanVersion() < current.ClusterMap.RepairVersion {
+			repairing = append(repairing, storage.Node.Name)
 		}
-		if fault := storage.report.GetProblem(); fault != "" {
-			faults = append(faults, storage.node.Name+" ("+fault+")")
+		if fault := storage.Report.GetProblem(); fault != "" {
+			faults = append(faults, storage.Node.Name+" ("+fault+")")
 		}
-		if storage.report.GetCapacityBytes() > 0 && storagepb.IsFull(storage.report.AvailableBytes) {
-			full = append(full, storage.node.Name)
+		if storage.Report.GetCapacityBytes() > 0 && storagepb.IsFull(storage.Report.AvailableBytes) {
+			full = append(full, storage.Node.Name)
 		}
-		degradedCount += storage.report.GetDegradedBlockCount()
+		degradedCount += storage.Report.GetDegradedBlockCount()
 		// Hedged puts cause handoffs under any load, and those blocks have all their copies.
-		requestedCount += storage.report.GetRequestedBlockCount() - storage.report.GetHandoffBlockCount()
-		unavailableCount += storage.report.GetUnavailableBlockCount()
+		requestedCount += storage.Report.GetRequestedBlockCount() - storage.Report.GetHandoffBlockCount()
+		unavailableCount += storage.Report.GetUnavailableBlockCount()
 	}
 	if unavailableCount > 0 {
 		p.addError(

@@ -9,6 +9,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/quota"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -26,55 +28,38 @@ const (
 func (l *leader) getUsage(ctx context.Context, request *controlpb.GetUsageRequest) (*controlpb.Usage, error) {
 	usage := l.sumUsage(l.waitForReports(ctx, usageReportWait))
 	if projects := l.projects.Load(); projects != nil {
-		(*projects)[request.Project].restrictUsage(usage)
+		(*projects)[request.Project].RestrictUsage(usage)
 	}
 	return usage, ctx.Err()
 }
 
-// projectUsage is a project as of one round of reports.
-type projectUsage struct {
-	limit, total *namespacepb.Usage
-	// stored[shard-1] is the quota as that shard has it, or nil.
-	stored []*namespacepb.Quota
-}
-
-// restrictUsage turns the figures of the cluster into those of the project.
-func (p projectUsage) restrictUsage(usage *controlpb.Usage) {
-	if limit := p.limit.GetBytes(); limit > 0 {
-		usage.CapacityBytes, usage.UsedBytes = uint64(limit), uint64(p.total.Bytes)
-		usage.AvailableBytes = min(usage.AvailableBytes, uint64(max(limit-p.total.Bytes, 0)))
-	}
-	if limit := p.limit.GetInodes(); limit > 0 {
-		usage.InodeLimit, usage.InodeCount = uint64(limit), uint64(p.total.Inodes)
-	}
-}
-
 // waitForReports returns the health, once every node has reported or the leader
 // has led for wait.
-func (l *leader) waitForReports(ctx context.Context, wait time.Duration) health {
-	var current health
+func (l *leader) waitForReports(ctx context.Context, wait time.Duration) nodehealth.Snapshot {
+	var current nodehealth.Snapshot
 	waitUntil(ctx, wait, func() bool {
 		current = l.getHealth()
 		return l.getElapsed() >= wait ||
-			!slices.ContainsFunc(current.storage, storageHealth.isReportMissing) && current.isMetadataReady()
+			!slices.ContainsFunc(current.Storage, nodehealth.StorageNode.IsReportMissing) && current.IsMetadataReady()
 	})
 	return current
 }
 
-func (l *leader) sumUsage(current health) *controlpb.Usage {
+func (l *leader) sumUsage(current nodehealth.Snapshot) *controlpb.Usage {
 	usage := &controlpb.Usage{InodeCount: uint64(max(l.inodeCount.Load(), 0))}
-	for _, storage := range current.storage {
-		if isExpected(storage.node) {
-			usage.UsedBytes += storage.report.GetUsedBytes() / placement.CopyCount
+	for _, storage := range current.Storage {
+		if storage.Node.IsExpected() {
+			usage.UsedBytes += storage.Report.GetUsedBytes() / placement.CopyCount
 		}
 	}
-	freeBytes, reserveBytes := current.getFreeSpace()
+	freeBytes, reserveBytes := getFreeSpace(current)
 	if !l.getMap().RefusesWrites() {
 		usage.AvailableBytes = freeBytes - min(freeBytes, reserveBytes)
 	}
-	usage.CapacityBytes = current.sumStorableBytes(func(storage storageHealth) uint64 {
-		return storage.node.CapacityBytes
+	usage.CapacityBytes = sumStorableBytes(current, func(storage nodehealth.StorageNode) uint64 {
+		return storage.Node.CapacityBytes
 	})
+
 	usage.CapacityBytes = max(usage.CapacityBytes, usage.UsedBytes+usage.AvailableBytes)
 	return usage
 }
@@ -82,7 +67,7 @@ func (l *leader) sumUsage(current health) *controlpb.Usage {
 // runUsageAggregation tells each shard the limit of every project and its usage
 // on the other shards, so that no commit touches a shared counter.
 func (l *leader) runUsageAggregation() {
-	var reports usageReports
+	var reports quota.Reports
 	var unavailable []ids.GroupID
 	for ctxtime.Sleep(l.ctx, usageInterval) {
 		answers, err := l.fetchUsage(unavailable)
@@ -90,7 +75,7 @@ func (l *leader) runUsageAggregation() {
 			func(shard ids.GroupID) bool { return answers[shard-1] != nil })
 		if len(unavailable) < len(answers) {
 			rootShard := l.shards.GetShard(ids.RootInode)
-			err = errors.Join(err, l.distributeUsage(reports.completeRound(answers, rootShard), unavailable))
+			err = errors.Join(err, l.distributeUsage(reports.CompleteRound(answers, rootShard), unavailable))
 		}
 		l.logFailure("aggregate usage", err)
 	}
@@ -124,8 +109,8 @@ func (l *leader) distributeUsage(reports []*namespacepb.GetUsageResponse, unavai
 	l.inodeCount.Store(inodeCount)
 
 	rootShard := l.shards.GetShard(ids.RootInode)
-	l.projects.Store(new(sumProjects(reports, rootShard)))
-	updates := planQuotaUpdates(reports, rootShard, unavailable...)
+	l.projects.Store(new(quota.SumProjects(reports, rootShard)))
+	updates := quota.PlanUpdates(reports, rootShard, unavailable...)
 	return l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		for _, update := range updates[shard-1] {
 			if err := l.shards.setQuota(ctx, update); err != nil {
@@ -134,73 +119,4 @@ func (l *leader) distributeUsage(reports []*namespacepb.GetUsageResponse, unavai
 		}
 		return nil
 	})
-}
-
-// sumProjects returns the projects in reports, which is indexed by shard id minus 1.
-// rootShard has the limits that administrators set.
-func sumProjects(reports []*namespacepb.GetUsageResponse, rootShard ids.GroupID) map[uint64]projectUsage {
-	projects := make(map[uint64]projectUsage)
-	for index, report := range reports {
-		for _, quota := range report.Quotas {
-			project, exists := projects[quota.Project]
-			if !exists {
-				project = projectUsage{total: new(namespacepb.Usage), stored: make([]*namespacepb.Quota, len(reports))}
-			}
-			project.stored[index] = quota
-			project.limit = project.stored[rootShard-1].GetLimit()
-			project.total.Bytes += quota.GetChargedBytes()
-			project.total.Inodes += quota.GetLocalUsage().GetInodes()
-			projects[quota.Project] = project
-		}
-	}
-	return projects
-}
-
-// planQuotaUpdates returns the requests that bring each available shard's quotas up to
-// date. Both slices are indexed by shard id minus 1.
-func planQuotaUpdates(
-	reports []*namespacepb.GetUsageResponse, rootShard ids.GroupID, unavailable ...ids.GroupID,
-) [][]*namespacepb.SetQuotaRequest {
-	updates := make([][]*namespacepb.SetQuotaRequest, len(reports))
-	for project, usage := range sumProjects(reports, rootShard) {
-		limit, total := usage.limit, usage.total
-		var unavailableBytes int64
-		for _, shard := range unavailable {
-			unavailableBytes += usage.stored[shard-1].GetChargedBytes()
-		}
-		for index, quota := range usage.stored {
-			shard := ids.GroupID(index + 1)
-			if slices.Contains(unavailable, shard) {
-				continue
-			}
-			remote := &namespacepb.Usage{
-				Bytes: total.Bytes - quota.GetChargedBytes(), Inodes: total.Inodes - quota.GetLocalUsage().GetInodes(),
-			}
-			if !isSameUsage(quota.GetLimit(), limit) ||
-				limit.GetBytes() > 0 && quota.GetUnavailableBytes() != unavailableBytes ||
-				isRemoteUsageStale(quota.GetRemoteUsage(), remote, total, limit) {
-				updates[index] = append(updates[index], &namespacepb.SetQuotaRequest{
-					Group: uint32(shard), Quota: &namespacepb.Quota{
-						Project: project, Limit: limit, RemoteUsage: remote, UnavailableBytes: unavailableBytes,
-					}, KeepLimit: shard == rootShard,
-				})
-			}
-		}
-	}
-	return updates
-}
-
-func isSameUsage(a, b *namespacepb.Usage) bool {
-	return a.GetBytes() == b.GetBytes() && a.GetInodes() == b.GetInodes()
-}
-
-// isRemoteUsageStale reports whether a shard's stored figure is off by more than
-// an eighth of the project's headroom. A project far below its limit therefore
-// costs few log entries, and one at its limit is exact.
-func isRemoteUsageStale(stored, actual, total, limit *namespacepb.Usage) bool {
-	isStale := func(get func(*namespacepb.Usage) int64) bool {
-		difference := get(actual) - get(stored)
-		return get(limit) > 0 && max(difference, -difference) > max(get(limit)-get(total), 0)/8
-	}
-	return isStale((*namespacepb.Usage).GetBytes) || isStale((*namespacepb.Usage).GetInodes)
 }

@@ -1,4 +1,4 @@
-package control
+package nodehealth
 
 import (
 	"cmp"
@@ -13,13 +13,13 @@ const persistenceDelay = 16 * time.Second
 
 // linkCondition is a lossy or failed link, as one end reports it.
 type linkCondition struct {
-	source   observerKey
+	source   ObserverKey
 	targetID uint32
 	state    linkState
 }
 
 // findPersistentLinksLocked returns the set of links that have been lossy, or failed, for persistenceDelay.
-func (m *linkMonitor) findPersistentLinksLocked() map[*controlpb.LinkReport]bool {
+func (m *LinkMonitor) findPersistentLinksLocked() map[*controlpb.LinkReport]bool {
 	isPersistent, startTimes := make(map[*controlpb.LinkReport]bool), make(map[linkCondition]time.Duration)
 	for source, last := range m.reports {
 		for _, link := range last.report.Links {

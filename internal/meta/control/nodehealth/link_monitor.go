@@ -1,4 +1,4 @@
-package control
+package nodehealth
 
 import (
 	"cmp"
@@ -15,33 +15,35 @@ import (
 )
 
 const (
-	// witnessCount clients probe every metadata node, whatever the size of the cluster.
-	witnessCount = 16
+	// WitnessCount clients probe every metadata node, whatever the size of the cluster.
+	WitnessCount = 16
+	// maxObserverCount bounds the stored reports.
+	maxObserverCount = 100_000
 	// A report is used for reportLifetime, or for backgroundReportLifetime if it is not a witness's.
 	reportLifetime           = 1500 * time.Millisecond
 	backgroundReportLifetime = 5 * time.Second
 	// A fault must be present for these durations, in addition to the window of the probes.
-	nodeConfirmationDelay   = 1500 * time.Millisecond
+	NodeConfirmationDelay   = 1500 * time.Millisecond
 	clientConfirmationDelay = 6 * time.Second
 	// A client's saturated link is slow only at times. So a gap does not restart the
 	// confirmation, but deducts 1/clientGapDivisor of its length.
 	clientGapDivisor = 4
 	// A fault that shows only under load vanishes with the leaderships. So each impairment within
-	// recurrenceInterval of the previous one doubles recoveryDelay, up to maxRecurrenceCount times.
+	// recurrenceInterval of the previous one doubles RecoveryDelay, up to maxRecurrenceCount times.
 	recurrenceInterval = 10 * time.Minute
 	maxRecurrenceCount = 5
 )
 
-// linkMonitor collects the reports of links, and damps the faults that they show. Every
+// LinkMonitor collects the reports of links, and damps the faults that they show. Every
 // metadata node has one, because the control leader itself may be the node that is cut off.
-// Its clock counts calls of update, so that a pause of the process confirms no fault.
-type linkMonitor struct {
-	diagnosis watch.Value[linkDiagnosis]
+// Its clock counts calls of Update, so that a pause of the process confirms no fault.
+type LinkMonitor struct {
+	diagnosis watch.Value[LinkDiagnosis]
 
 	// mu guards the remaining fields.
 	mu      sync.Mutex
 	now     time.Duration
-	reports map[observerKey]received[*controlpb.ReportLinksRequest]
+	reports map[ObserverKey]received[*controlpb.ReportLinksRequest]
 	// witnessRanks are the lowest ranks of the clients in reports, in ascending order.
 	witnessRanks []uint32
 	nodes        map[uint32]*nodeHistory
@@ -51,14 +53,14 @@ type linkMonitor struct {
 	linkConditionTimes map[linkCondition]time.Duration
 }
 
-// observerKey has one of its fields set.
-type observerKey struct {
-	nodeID     uint32
-	clientName string
+// ObserverKey has one of its fields set.
+type ObserverKey struct {
+	NodeID     uint32
+	ClientName string
 }
 
 // getWitnessRank spreads the witnesses over racks, and is the same on all nodes.
-func (k observerKey) getWitnessRank() uint32 { return crc32.ChecksumIEEE([]byte(k.clientName)) }
+func (k ObserverKey) getWitnessRank() uint32 { return crc32.ChecksumIEEE([]byte(k.ClientName)) }
 
 type nodeHistory struct {
 	// The node is in the sets of loadEvidence until these times.
@@ -68,29 +70,33 @@ type nodeHistory struct {
 	recurrenceCount                      int
 }
 
-// linkDiagnosis is immutable.
-type linkDiagnosis struct {
-	// impairments has the nodes that the map should mark. recoveringIDs are those without a present fault.
-	impairments               map[uint32]metadataFault
-	runningIDs, recoveringIDs []uint32
+// LinkDiagnosis is immutable.
+type LinkDiagnosis struct {
+	// Impairments has the nodes that the map should mark. RecoveringIDs are those without a present fault.
+	Impairments               map[uint32]MetadataFault
+	RunningIDs, RecoveringIDs []uint32
 	// These are sorted descriptions.
-	cutClients, slowClients, failedStorageLinks, lossyBusyNodes []string
-	// relayedCutClients are the cutClients of the sound nodes, whose reports may not reach this one.
-	relayedCutClients []string
+	CutClients, SlowClients, FailedStorageLinks, LossyBusyNodes []string
+	// RelayedCutClients are the CutClients of the sound nodes, whose reports may not reach this one.
+	RelayedCutClients []string
 }
 
-func newLinkMonitor() *linkMonitor {
-	return &linkMonitor{
-		reports: make(map[observerKey]received[*controlpb.ReportLinksRequest]), nodes: make(map[uint32]*nodeHistory),
+// NewLinkMonitor returns a monitor without reports.
+func NewLinkMonitor() *LinkMonitor {
+	return &LinkMonitor{
+		reports: make(map[ObserverKey]received[*controlpb.ReportLinksRequest]), nodes: make(map[uint32]*nodeHistory),
 	}
 }
 
-// recordReport reports whether the sender should keep probing all nodes.
-func (m *linkMonitor) recordReport(key observerKey, report *controlpb.ReportLinksRequest) (isWitness bool) {
+// GetDiagnosis returns the result of the last Update.
+func (m *LinkMonitor) GetDiagnosis() LinkDiagnosis { return m.diagnosis.Load() }
+
+// RecordReport reports whether the sender should keep probing all nodes.
+func (m *LinkMonitor) RecordReport(key ObserverKey, report *controlpb.ReportLinksRequest) (isWitness bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	previous, isKnown := m.reports[key]
-	if !isKnown && key.nodeID == 0 && len(m.reports) >= maxSessionCount {
+	if !isKnown && key.NodeID == 0 && len(m.reports) >= maxObserverCount {
 		return false
 	}
 	// The first report of a command has no results, and must not replace those of a mount on its machine.
@@ -99,93 +105,93 @@ func (m *linkMonitor) recordReport(key observerKey, report *controlpb.ReportLink
 			report: report, at: m.now,
 		}
 	}
-	return key.nodeID != 0 || m.admitWitnessLocked(key.getWitnessRank())
+	return key.NodeID != 0 || m.admitWitnessLocked(key.getWitnessRank())
 }
 
-func (m *linkMonitor) admitWitnessLocked(rank uint32) (isAdmitted bool) {
+func (m *LinkMonitor) admitWitnessLocked(rank uint32) (isAdmitted bool) {
 	index, isFound := slices.BinarySearch(m.witnessRanks, rank)
-	if !isFound && index < witnessCount {
-		m.witnessRanks = slices.Insert(m.witnessRanks[:min(len(m.witnessRanks), witnessCount-1)], index, rank)
+	if !isFound && index < WitnessCount {
+		m.witnessRanks = slices.Insert(m.witnessRanks[:min(len(m.witnessRanks), WitnessCount-1)], index, rank)
 	}
-	return index < witnessCount
+	return index < WitnessCount
 }
 
-// update advances the clock by tickInterval and publishes a diagnosis.
-func (m *linkMonitor) update(
+// Update advances the clock by TickInterval and publishes a diagnosis.
+func (m *LinkMonitor) Update(
 	clusterMap *controlpb.ClusterMap, controlLeaderID uint32, leaderIDs []uint32,
-) linkDiagnosis {
+) LinkDiagnosis {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.now += tickInterval
+	m.now += TickInterval
 	m.selectWitnessesLocked()
 	evidence := m.collectLoadEvidenceLocked()
 	analysis := newLinkAnalysis(clusterMap.Metadata, m.listObservationsLocked(), leaderIDs, evidence)
 	diagnosis := m.diagnoseNodesLocked(analysis, analysis.findFaults(controlLeaderID))
-	diagnosis.cutClients, diagnosis.slowClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
-	diagnosis.failedStorageLinks = listFailedStorageLinks(clusterMap, analysis.clients)
-	diagnosis.lossyBusyNodes = analysis.listLossyBusyNodes()
+	diagnosis.CutClients, diagnosis.SlowClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
+	diagnosis.FailedStorageLinks = listFailedStorageLinks(clusterMap, analysis.clients)
+	diagnosis.LossyBusyNodes = analysis.listLossyBusyNodes()
 	for _, id := range analysis.healthyNodeIDs {
-		diagnosis.relayedCutClients = append(diagnosis.relayedCutClients, analysis.nodeReports[id].GetCutClients()...)
+		diagnosis.RelayedCutClients = append(diagnosis.RelayedCutClients, analysis.nodeReports[id].GetCutClients()...)
 	}
 	m.diagnosis.Store(diagnosis)
 	return diagnosis
 }
 
 // selectWitnessesLocked also forgets the observers that have stopped.
-func (m *linkMonitor) selectWitnessesLocked() {
+func (m *LinkMonitor) selectWitnessesLocked() {
 	m.witnessRanks = nil
 	for key, last := range m.reports {
 		age, wasWitness := m.now-last.at, len(last.report.Links) > 1
 		if age > 2*linkprobe.MaxReportInterval || wasWitness && age > backgroundReportLifetime {
 			delete(m.reports, key)
-		} else if key.nodeID == 0 {
+		} else if key.NodeID == 0 {
 			m.admitWitnessLocked(key.getWitnessRank())
 		}
 	}
 }
 
-func (m *linkMonitor) listObservationsLocked() (observations []observation) {
+func (m *LinkMonitor) listObservationsLocked() (observations []observation) {
 	for key, last := range m.reports {
 		lifetime := reportLifetime
-		if key.nodeID == 0 && len(last.report.Links) <= 1 {
+		if key.NodeID == 0 && len(last.report.Links) <= 1 {
 			lifetime = backgroundReportLifetime
 		}
 		if m.now-last.at <= lifetime {
-			observations = append(observations, observation{last.report, key.clientName})
+			observations = append(observations, observation{last.report, key.ClientName})
 		}
 	}
 	return observations
 }
 
 // diagnoseNodesLocked marks at most a minority: if more nodes look bad, the cause is elsewhere.
-func (m *linkMonitor) diagnoseNodesLocked(analysis *linkAnalysis, faults []metadataFault) linkDiagnosis {
-	diagnosis := linkDiagnosis{impairments: make(map[uint32]metadataFault), runningIDs: analysis.runningIDs}
-	var marked, unmarked, recovering []metadataFault
+func (m *LinkMonitor) diagnoseNodesLocked(analysis *linkAnalysis, faults []MetadataFault) LinkDiagnosis {
+	diagnosis := LinkDiagnosis{Impairments: make(map[uint32]MetadataFault), RunningIDs: analysis.runningIDs}
+	var marked, unmarked, recovering []MetadataFault
 	nodeCount := 0
 	for _, node := range analysis.layout.Nodes {
 		if node.State == stateRemoved {
 			continue
 		}
 		nodeCount++
-		index := slices.IndexFunc(faults, func(fault metadataFault) bool { return fault.nodeID == node.Id })
+		index := slices.IndexFunc(faults, func(fault MetadataFault) bool { return fault.NodeID == node.Id })
 		history := cmp.Or(m.nodes[node.Id], &nodeHistory{faultFreeAt: m.now, unhealthyAt: m.now})
 		m.nodes[node.Id] = history
 		history.recordState(m.now, index >= 0, slices.Contains(analysis.runningIDs, node.Id), node.Impairment != "")
 		switch {
 		case node.Impairment == "":
-			if m.now-history.faultFreeAt > nodeConfirmationDelay {
+			if m.now-history.faultFreeAt > NodeConfirmationDelay {
 				unmarked = append(unmarked, faults[index])
 			}
 		case index >= 0:
 			marked = append(marked, faults[index])
-		case m.now-history.unhealthyAt < recoveryDelay<<history.recurrenceCount:
-			recovering = append(recovering, metadataFault{nodeID: node.Id, reason: node.Impairment})
-			diagnosis.recoveringIDs = append(diagnosis.recoveringIDs, node.Id)
+		case m.now-history.unhealthyAt < RecoveryDelay<<history.recurrenceCount:
+			recovering = append(recovering, MetadataFault{NodeID: node.Id, Reason: node.Impairment})
+			diagnosis.RecoveringIDs = append(diagnosis.RecoveringIDs, node.Id)
 		}
 	}
 	candidates := slices.Concat(marked, unmarked, recovering)
 	for _, fault := range candidates[:min(len(candidates), (nodeCount-1)/2)] {
-		diagnosis.impairments[fault.nodeID] = fault
+		diagnosis.Impairments[fault.NodeID] = fault
 	}
 	return diagnosis
 }
@@ -202,21 +208,21 @@ func (h *nodeHistory) recordState(now time.Duration, hasFault, isRunning, isImpa
 	}
 	if gap := now - h.impairedAt; h.impairedAt == 0 || gap > recurrenceInterval {
 		h.recurrenceCount = 0
-	} else if gap > tickInterval {
+	} else if gap > TickInterval {
 		h.recurrenceCount = min(h.recurrenceCount+1, maxRecurrenceCount)
 	}
 	h.impairedAt = now
 }
 
-func (m *linkMonitor) confirmClientFaultsLocked(faults map[string]clientFault) (cut, slow []string) {
+func (m *LinkMonitor) confirmClientFaultsLocked(faults map[string]clientFault) (cut, slow []string) {
 	durations := make(map[string]time.Duration)
 	for name, duration := range m.clientFaultDurations {
-		if duration -= tickInterval / clientGapDivisor; duration > 0 {
+		if duration -= TickInterval / clientGapDivisor; duration > 0 {
 			durations[name] = duration
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(faults)) {
-		durations[name] = min(m.clientFaultDurations[name]+tickInterval, 2*clientConfirmationDelay)
+		durations[name] = min(m.clientFaultDurations[name]+TickInterval, 2*clientConfirmationDelay)
 		switch label := name + " (to " + strings.Join(faults[name].nodeNames, ", ") + ")"; {
 		case durations[name] <= clientConfirmationDelay:
 		case faults[name].state == linkFailed:

@@ -1,4 +1,4 @@
-package control
+package quota
 
 import (
 	"cmp"
@@ -9,17 +9,17 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// usageReports stands in for the shards that do not answer, so that the others keep learning each other's usage.
+// Reports stands in for the shards that do not answer, so that the others keep learning each other's usage.
 // An unavailable shard accepts no change, so its last report stays true.
-type usageReports struct {
+type Reports struct {
 	// latest[shard-1] is nil until the shard has answered in this term.
 	latest []*namespacepb.GetUsageResponse
 	// unreported has, by project, the limit and the estimated usage on all such shards together.
 	unreported map[uint64]*namespacepb.Quota
 }
 
-// completeRound returns answers with a substitute for each nil element. At least one element must be set.
-func (u *usageReports) completeRound(
+// CompleteRound returns answers with a substitute for each nil element. At least one element must be set.
+func (u *Reports) CompleteRound(
 	answers []*namespacepb.GetUsageResponse, rootShard ids.GroupID,
 ) []*namespacepb.GetUsageResponse {
 	if len(u.latest) != len(answers) {
@@ -63,7 +63,7 @@ func estimateTotals(answers []*namespacepb.GetUsageResponse) map[uint64]*namespa
 	return totals
 }
 
-func (u *usageReports) subtractReported(answer *namespacepb.GetUsageResponse) {
+func (u *Reports) subtractReported(answer *namespacepb.GetUsageResponse) {
 	for _, quota := range answer.GetQuotas() {
 		if usage := u.unreported[quota.Project].GetLocalUsage(); usage != nil {
 			usage.Bytes = max(usage.Bytes-quota.GetChargedBytes(), 0)

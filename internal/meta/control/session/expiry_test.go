@@ -1,4 +1,4 @@
-package control
+package session
 
 import (
 	"testing"
@@ -28,7 +28,7 @@ func TestG4ExpiryDependsOnWhomTheLeaderReaches(t *testing.T) {
 			sessionCount: 2, renewingCount: 1, isolationTime: 30 * time.Minute, expected: 30*time.Minute + timeout,
 		},
 	} {
-		tracker := newSessionTracker()
+		tracker := NewTracker()
 		var live []ids.SessionID
 		for id := range testCase.sessionCount {
 			live = append(live, ids.SessionID(id))
@@ -37,16 +37,48 @@ func TestG4ExpiryDependsOnWhomTheLeaderReaches(t *testing.T) {
 		for now := time.Duration(0); now <= testDuration; now += time.Second {
 			epoch, isIsolated := ids.Epoch(now/time.Second), now <= testCase.isolationTime
 			for id := 0; id < testCase.renewingCount && !isIsolated; id++ {
-				tracker.recordRenewal(ids.SessionID(id), epoch, now)
+				tracker.RecordRenewal(ids.SessionID(id), epoch, now)
 			}
 			for id := range testCase.relayedCount {
-				tracker.recordRelayedRenewals([]uint64{uint64(id)}, now)
+				tracker.RecordRelayedRenewals([]uint64{uint64(id)}, now)
 			}
-			if len(tracker.findExpired(live, epoch, now, timeout, isIsolated)) > 0 {
+			if len(tracker.FindExpired(live, epoch, now, timeout, isIsolated)) > 0 {
 				break
 			}
 			survivalTime = now
 		}
 		require.Equal(t, testCase.expected, survivalTime, name)
 	}
+}
+
+func TestG4UnreportedSessionCountsAsLoggedHorizon(t *testing.T) {
+	tracker, live := NewTracker(), []ids.SessionID{1, 2}
+	tracker.RecordRenewal(1, 9, 0)
+	horizon, holder := tracker.ComputeHorizon(live, 10, 4)
+	require.EqualValues(t, 4, horizon)
+	require.EqualValues(t, 2, holder)
+
+	tracker.RecordRenewal(2, 10, 0)
+	tracker.RecordRenewal(2, 5, 0) // A delayed duplicate.
+	horizon, _ = tracker.ComputeHorizon(live, 10, 4)
+	require.EqualValues(t, 9, horizon)
+}
+
+func TestG4TimerStartsWhenLeaderFirstSeesSession(t *testing.T) {
+	tracker, live := NewTracker(), []ids.SessionID{1, 2, 3, 4, 5}
+	require.Empty(t, tracker.FindExpired(live, 1, time.Hour, time.Minute, false))
+	tracker.RecordRenewal(2, 1, time.Hour+time.Minute)
+	for _, id := range live[2:] { // Without these renewals, the tracker would detect an outage.
+		tracker.RecordRenewal(id, 1, time.Hour+2*time.Minute)
+	}
+	require.Equal(t, []uint64{1}, tracker.FindExpired(live, 1, time.Hour+2*time.Minute, time.Minute, false))
+}
+
+func TestG4LaggingSessionExpires(t *testing.T) {
+	tracker, live := NewTracker(), []ids.SessionID{1}
+	for _, now := range []time.Duration{0, maxLagTime} {
+		tracker.RecordRenewal(1, 1, now)
+		require.Empty(t, tracker.FindExpired(live, 2+maxEpochLag, now, time.Minute, false))
+	}
+	require.Equal(t, []uint64{1}, tracker.FindExpired(live, 2+maxEpochLag, maxLagTime+time.Second, time.Minute, false))
 }

@@ -1,4 +1,4 @@
-package control
+package nodehealth
 
 import (
 	"fmt"
@@ -12,8 +12,6 @@ import (
 // This file interprets the probes that storage nodes report (package probe). It marks a node as faulty only
 // by comparison with the others, so that load is no fault.
 const (
-	// A probe is slow if it takes slowFactor times as long as on the median node.
-	slowFactor = 10
 	// minWitnessDomainCount failure domains must agree that a node's transfers are bad.
 	minWitnessDomainCount = 2
 	// A lower load than minLoadBytesPerSecond explains no slow probe.
@@ -45,19 +43,19 @@ const (
 	faultLoad
 	// faultLoss is a node whose links lose packets, but are still fast enough.
 	faultLoss
-	// faultLink is a failed transfer that cannot be attributed to either node.
-	faultLink
+	// FaultLink is a failed transfer that cannot be attributed to either node.
+	FaultLink
 )
 
 // isImpairment reports whether a node with the fault counts as down.
 func (kind faultKind) isImpairment() bool { return kind <= faultSlow }
 
-// faultSubject is a storage node or, if peerID is not 0, its link to another.
-type faultSubject struct{ nodeID, peerID uint32 }
+// FaultSubject is a storage node or, if peerID is not 0, its link to another.
+type FaultSubject struct{ NodeID, peerID uint32 }
 
 type storageFault struct {
-	kind   faultKind
-	reason string
+	Kind   faultKind
+	Reason string
 	// mayBeCongestion is set if the cluster has been congested at any time since the fault began.
 	mayBeCongestion bool
 }
@@ -72,7 +70,7 @@ const (
 
 // probedNode is a storage node with recent heartbeats.
 type probedNode struct {
-	storageHealth
+	StorageNode
 	// transfers holds, by direction, the results with the peers that are up.
 	transfers [2][]transfer
 }
@@ -94,47 +92,47 @@ type probeAnalysis struct {
 }
 
 // findStorageFaults returns what the latest reports show, however briefly.
-func findStorageFaults(storage []storageHealth) map[faultSubject]storageFault {
+func findStorageFaults(storage []StorageNode) map[FaultSubject]storageFault {
 	analysis := newProbeAnalysis(storage)
-	faults, counts := make(map[faultSubject]storageFault), make(map[faultKind]int)
+	faults, counts := make(map[FaultSubject]storageFault), make(map[faultKind]int)
 	for _, probed := range analysis.nodes {
 		if fault := analysis.findNodeFault(probed); fault != nil {
-			faults[faultSubject{nodeID: probed.node.Id}] = *fault
-			counts[fault.kind]++
+			faults[FaultSubject{NodeID: probed.Node.Id}] = *fault
+			counts[fault.Kind]++
 		}
 	}
 	for subject, fault := range faults {
 		switch {
-		case fault.kind == faultUnreachable && 2*counts[faultUnreachable] > len(analysis.nodes):
+		case fault.Kind == faultUnreachable && 2*counts[faultUnreachable] > len(analysis.nodes):
 			delete(faults, subject) // The network is partitioned, so the links are named instead.
-		case fault.kind == faultSlow && counts[faultSlow] > max(len(analysis.nodes)/nodesPerSlowNode, 1):
-			faults[subject] = storageFault{faultLoad, fault.reason, fault.mayBeCongestion}
+		case fault.Kind == faultSlow && counts[faultSlow] > max(len(analysis.nodes)/nodesPerSlowNode, 1):
+			faults[subject] = storageFault{faultLoad, fault.Reason, fault.mayBeCongestion}
 		}
 	}
 	for _, current := range storage {
-		if current.isRestarting {
-			faults[faultSubject{nodeID: current.node.Id}] = storageFault{kind: faultRestarts, reason: restartLoopReason}
+		if current.IsRestarting {
+			faults[FaultSubject{NodeID: current.Node.Id}] = storageFault{Kind: faultRestarts, Reason: RestartLoopReason}
 		}
 	}
 	analysis.addLinkFaults(faults)
 	return faults
 }
 
-func newProbeAnalysis(storage []storageHealth) *probeAnalysis {
+func newProbeAnalysis(storage []StorageNode) *probeAnalysis {
 	analysis, nodesByID := new(probeAnalysis), make(map[uint32]*probedNode)
 	for _, current := range storage {
-		if current.hasHeartbeat && current.node.State != stateRemoved {
-			nodesByID[current.node.Id] = &probedNode{storageHealth: current}
-			analysis.nodes = append(analysis.nodes, nodesByID[current.node.Id])
+		if current.HasHeartbeat && current.Node.State != stateRemoved {
+			nodesByID[current.Node.Id] = &probedNode{StorageNode: current}
+			analysis.nodes = append(analysis.nodes, nodesByID[current.Node.Id])
 		}
 	}
 	for _, source := range analysis.nodes {
-		for _, report := range source.report.GetTransfers() {
+		for _, report := range source.Report.GetTransfers() {
 			target := nodesByID[report.PeerId]
-			if target != nil && target.isUp {
+			if target != nil && target.IsUp {
 				source.transfers[outgoing] = append(source.transfers[outgoing], transfer{report, target})
 			}
-			if target != nil && source.isUp {
+			if target != nil && source.IsUp {
 				target.transfers[incoming] = append(target.transfers[incoming], transfer{report, source})
 			}
 		}
@@ -153,7 +151,7 @@ func (a *probeAnalysis) detectCongestion() {
 	totalCount, delayedCount := 0, 0
 	for _, probed := range a.nodes {
 		for _, result := range probed.transfers[outgoing] {
-			if totalCount++; probed.isUp && !result.HasFailed && result.isSlowerThan(int64(controlpb.MinSlowLatency)) {
+			if totalCount++; probed.IsUp && !result.HasFailed && result.isSlowerThan(int64(controlpb.MinSlowLatency)) {
 				delayedCount++
 			}
 		}
@@ -164,14 +162,14 @@ func (a *probeAnalysis) detectCongestion() {
 func (a *probeAnalysis) computeLimits() {
 	var transferLatencies, diskLatencies []int64
 	var loads []uint64
-	domains := make(map[domainKey]bool)
+	domains := make(map[DomainKey]bool)
 	for _, probed := range a.nodes {
-		if !probed.isUp {
+		if !probed.IsUp {
 			continue
 		}
-		domains[getDomainKey(probed.node)] = true
-		diskLatencies = append(diskLatencies, probed.report.GetDiskLatencyNanoseconds())
-		loads = append(loads, probed.report.GetLoadBytesPerSecond())
+		domains[GetDomainKey(probed.Node)] = true
+		diskLatencies = append(diskLatencies, probed.Report.GetDiskLatencyNanoseconds())
+		loads = append(loads, probed.Report.GetLoadBytesPerSecond())
 		// A node's fastest transfer is the one that no faulty peer has delayed.
 		var latencies []int64
 		for _, result := range probed.transfers[outgoing] {
@@ -183,25 +181,16 @@ func (a *probeAnalysis) computeLimits() {
 			transferLatencies = append(transferLatencies, slices.Min(latencies))
 		}
 	}
-	a.transferLimit = max(slowFactor*getMedian(transferLatencies), int64(controlpb.MinSlowLatency))
-	a.diskLimit = max(slowFactor*getMedian(diskLatencies), int64(controlpb.MinSlowLatency))
+	a.transferLimit = ComputeSlowLimit(getMedian(transferLatencies), controlpb.MinSlowLatency)
+	a.diskLimit = ComputeSlowLimit(getMedian(diskLatencies), controlpb.MinSlowLatency)
 	a.medianLoad, a.hasFewDomains = getMedian(loads), len(domains) < placement.CopyCount
-}
-
-// getMedian sorts values, and returns 0 if there are none.
-func getMedian[Number int64 | uint64](values []Number) Number {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[len(values)/2]
 }
 
 // findNodeFault returns the worst fault of a node, or nil. A node that does about its share of the
 // work may be slow. It may time out if the cluster is congested, or if it does far more.
 func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
 	newFaultWithLoadLimit := func(limit uint64, kind faultKind, reason string) *storageFault {
-		if probed.report.GetLoadBytesPerSecond() > max(limit, minLoadBytesPerSecond) {
+		if probed.Report.GetLoadBytesPerSecond() > max(limit, minLoadBytesPerSecond) {
 			kind = faultLoad
 		}
 		return &storageFault{kind, reason, a.isCongested}
@@ -211,8 +200,8 @@ func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
 	isLossy := func(result transfer) bool { return result.Segments.IsLossy() }
 	formatLimit := func(limit int64) string { return time.Duration(limit).Round(time.Millisecond).String() }
 	switch {
-	case probed.report.GetDiskFault() != "":
-		return &storageFault{kind: faultDisk, reason: fmt.Sprintf("%.200s", probed.report.DiskFault)}
+	case probed.Report.GetDiskFault() != "":
+		return &storageFault{Kind: faultDisk, Reason: fmt.Sprintf("%.200s", probed.Report.DiskFault)}
 	case a.hasBadTransfers(probed, hasFailed):
 		loadLimit := 2 * a.medianLoad
 		if a.isCongested {
@@ -222,11 +211,11 @@ func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
 	case a.hasBadTransfers(probed, isSlow):
 		return newFaultWithLoadLimit(a.medianLoad/2, faultSlow,
 			"its test transfers take over "+formatLimit(a.transferLimit))
-	case probed.report.GetDiskLatencyNanoseconds() > a.diskLimit:
+	case probed.Report.GetDiskLatencyNanoseconds() > a.diskLimit:
 		return newFaultWithLoadLimit(a.medianLoad/2, faultSlow,
 			"a write to its disk takes over "+formatLimit(a.diskLimit))
 	case a.hasBadTransfers(probed, isLossy):
-		return &storageFault{kind: faultLoss, reason: linkStateReasons[linkLossy]}
+		return &storageFault{Kind: faultLoss, Reason: linkStateReasons[linkLossy]}
 	}
 	return nil
 }
@@ -237,11 +226,11 @@ func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
 func (a *probeAnalysis) hasBadTransfers(probed *probedNode, isBad func(transfer) bool) bool {
 	isGood := func(result transfer) bool { return !isBad(result) }
 	for side, peerSide := range [...]direction{outgoing: incoming, incoming: outgoing} {
-		witnesses, goodDomains := make(map[domainKey]bool), make(map[domainKey]bool)
+		witnesses, goodDomains := make(map[DomainKey]bool), make(map[DomainKey]bool)
 		for _, result := range probed.transfers[side] {
-			domain := getDomainKey(result.peer.node)
+			domain := GetDomainKey(result.peer.Node)
 			if a.hasFewDomains {
-				domain = domainKey{nodeID: result.peer.node.Id}
+				domain = DomainKey{nodeID: result.peer.Node.Id}
 			}
 			if slices.ContainsFunc(result.peer.transfers[peerSide], isGood) || isGood(result) {
 				witnesses[domain] = true
@@ -258,30 +247,31 @@ func (a *probeAnalysis) hasBadTransfers(probed *probedNode, isBad func(transfer)
 }
 
 // addLinkFaults adds the failed transfers that the faults of nodes do not explain.
-func (a *probeAnalysis) addLinkFaults(faults map[faultSubject]storageFault) {
+func (a *probeAnalysis) addLinkFaults(faults map[FaultSubject]storageFault) {
 	isSound := func(probed *probedNode) bool {
-		_, hasFault := faults[faultSubject{nodeID: probed.node.Id}]
-		return probed.isUp && !hasFault
+		_, hasFault := faults[FaultSubject{NodeID: probed.Node.Id}]
+		return probed.IsUp && !hasFault
 	}
 	for _, source := range a.nodes {
 		for _, result := range source.transfers[outgoing] {
 			if target := result.peer; result.HasFailed && isSound(source) && isSound(target) {
-				link := faultSubject{source.node.Id, target.node.Id}
-				faults[link] = storageFault{kind: faultLink, reason: source.node.Name + " to " + target.node.Name}
+				link := FaultSubject{source.Node.Id, target.Node.Id}
+				faults[link] = storageFault{Kind: FaultLink, Reason: source.Node.Name + " to " + target.Node.Name}
 			}
 		}
 	}
 }
 
-// domainKey identifies a failure domain. A node without one is a domain of its own.
-type domainKey struct {
+// DomainKey identifies a failure domain. A node without one is a domain of its own.
+type DomainKey struct {
 	name   string
 	nodeID uint32
 }
 
-func getDomainKey(node *controlpb.StorageNode) domainKey {
+// GetDomainKey returns the failure domain of node.
+func GetDomainKey(node *controlpb.StorageNode) DomainKey {
 	if node.FailureDomain == "" {
-		return domainKey{nodeID: node.Id}
+		return DomainKey{nodeID: node.Id}
 	}
-	return domainKey{name: node.FailureDomain}
+	return DomainKey{name: node.FailureDomain}
 }

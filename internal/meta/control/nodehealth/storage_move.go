@@ -1,4 +1,4 @@
-package control
+package nodehealth
 
 import (
 	"time"
@@ -7,9 +7,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-// checkStorageMove keeps a copy of a storage node's disk from replacing the running
+// CheckStorageMove keeps a copy of a storage node's disk from replacing the running
 // original. A node that has moved repeats its registration until the heartbeat timeout.
-func (t *nodeTracker) checkStorageMove(
+func (t *Tracker) CheckStorageMove(
 	clusterMap *controlpb.ClusterMap, request *controlpb.RegisterStorageRequest, now time.Duration,
 ) error {
 	t.mu.Lock()

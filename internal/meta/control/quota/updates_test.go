@@ -1,4 +1,4 @@
-package control
+package quota
 
 import (
 	"testing"
@@ -17,7 +17,7 @@ func newUsageReport(limit, local, remote int64) *namespacepb.GetUsageResponse {
 }
 
 func TestLimitAndUsageReachEveryShard(t *testing.T) {
-	updates := planQuotaUpdates([]*namespacepb.GetUsageResponse{
+	updates := PlanUpdates([]*namespacepb.GetUsageResponse{
 		newUsageReport(0, 30, 0), newUsageReport(100, 50, 0), {},
 	}, 2)
 	for index, expectedRemote := range []int64{50, 30, 80} {
@@ -29,16 +29,16 @@ func TestLimitAndUsageReachEveryShard(t *testing.T) {
 }
 
 func TestSmallChangeIsLoggedOnlyNearLimit(t *testing.T) {
-	require.Empty(t, planQuotaUpdates([]*namespacepb.GetUsageResponse{
+	require.Empty(t, PlanUpdates([]*namespacepb.GetUsageResponse{
 		newUsageReport(1000, 1, 50), newUsageReport(1000, 51, 1),
 	}, 1)[0])
-	require.Len(t, planQuotaUpdates([]*namespacepb.GetUsageResponse{
+	require.Len(t, PlanUpdates([]*namespacepb.GetUsageResponse{
 		newUsageReport(52, 1, 50), newUsageReport(52, 51, 1),
 	}, 1)[0], 1)
 }
 
 func TestRemovedLimitIsCleared(t *testing.T) {
-	updates := planQuotaUpdates([]*namespacepb.GetUsageResponse{{}, newUsageReport(100, 50, 0)}, 1)
+	updates := PlanUpdates([]*namespacepb.GetUsageResponse{{}, newUsageReport(100, 50, 0)}, 1)
 	require.Empty(t, updates[0])
 	require.Zero(t, updates[1][0].Quota.Limit.GetBytes())
 }

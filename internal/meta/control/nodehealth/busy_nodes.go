@@ -1,4 +1,4 @@
-package control
+package nodehealth
 
 import (
 	"time"
@@ -9,10 +9,10 @@ import (
 // A node that serves far more calls than the others fills the queues of its link, which delays and drops
 // its probes and reports. Its leaderships would take that load to the next node, so that is no fault.
 const (
-	// A node is busy above minBusyRate calls a second and busyRateFactor times the median.
+	// A node is busy above MinBusyRate calls a second and busyRateFactor times the median.
 	busyRateFactor = 2
-	// A node stays busy for busyRetention, because its queues drain and its reports may be late.
-	busyRetention = 10 * time.Second
+	// A node stays busy for BusyRetention, because its queues drain and its reports may be late.
+	BusyRetention = 10 * time.Second
 	// The calls that a busy node has received show for reachableRetention that clients reach it.
 	reachableRetention = 4 * time.Second
 )
@@ -25,18 +25,18 @@ type loadEvidence struct {
 	isPersistent        map[*controlpb.LinkReport]bool
 }
 
-func (m *linkMonitor) collectLoadEvidenceLocked() loadEvidence {
+func (m *LinkMonitor) collectLoadEvidenceLocked() loadEvidence {
 	var rates []int64
 	for key, last := range m.reports {
-		if key.nodeID != 0 {
+		if key.NodeID != 0 {
 			rates = append(rates, last.report.CallsPerSecond)
 		}
 	}
-	rateLimit := max(minBusyRate, busyRateFactor*getLowerMedian(rates))
+	rateLimit := max(MinBusyRate, busyRateFactor*getLowerMedian(rates))
 	evidence := loadEvidence{make(map[uint32]bool), make(map[uint32]bool), m.findPersistentLinksLocked()}
 	for id, history := range m.nodes {
-		if last := m.reports[observerKey{nodeID: id}]; last.report.GetCallsPerSecond() > rateLimit {
-			history.busyUntil, history.reachableUntil = m.now+busyRetention, last.at+reachableRetention
+		if last := m.reports[ObserverKey{NodeID: id}]; last.report.GetCallsPerSecond() > rateLimit {
+			history.busyUntil, history.reachableUntil = m.now+BusyRetention, last.at+reachableRetention
 		}
 		evidence.isBusy[id], evidence.isReachable[id] = m.now < history.busyUntil, m.now < history.reachableUntil
 	}
@@ -65,19 +65,4 @@ func (a *linkAnalysis) listLossyBusyNodes() (names []string) {
 		}
 	}
 	return names
-}
-
-// rateMeter converts the readings of a counter into rates.
-type rateMeter struct {
-	lastCount uint64
-	lastTime  time.Time
-}
-
-// measureRate returns the increase of count per second since the previous call, or 0 for the first.
-func (r *rateMeter) measureRate(count uint64, now time.Time) (rate int64) {
-	if !r.lastTime.IsZero() && now.After(r.lastTime) {
-		rate = int64(float64(count-r.lastCount) / now.Sub(r.lastTime).Seconds())
-	}
-	r.lastCount, r.lastTime = count, now
-	return rate
 }

@@ -1,4 +1,6 @@
-package control
+// Package session decides from the renewals that one control leader receives which
+// sessions expire, which are late, and how far the GC horizon may advance (G4).
+package session
 
 import (
 	"sync"
@@ -7,9 +9,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
-// sessionTracker holds what live sessions have reported to one leader. Times are
+// Tracker holds what live sessions have reported to one leader. Times are
 // readings of the leader's clock.
-type sessionTracker struct {
+type Tracker struct {
 	// mu guards reports and its values.
 	mu      sync.Mutex
 	reports map[ids.SessionID]*sessionReport
@@ -29,13 +31,14 @@ type sessionReport struct {
 	currentAt time.Duration
 }
 
-func newSessionTracker() *sessionTracker {
-	return &sessionTracker{reports: make(map[ids.SessionID]*sessionReport)}
+// NewTracker returns a tracker to which no session has reported.
+func NewTracker() *Tracker {
+	return &Tracker{reports: make(map[ids.SessionID]*sessionReport)}
 }
 
 // getReportLocked returns the report of a session, whose timers start now if it
 // has none yet.
-func (t *sessionTracker) getReportLocked(id ids.SessionID, now time.Duration) *sessionReport {
+func (t *Tracker) getReportLocked(id ids.SessionID, now time.Duration) *sessionReport {
 	report := t.reports[id]
 	if report == nil {
 		report = &sessionReport{renewedAt: now, currentAt: now}
@@ -44,7 +47,8 @@ func (t *sessionTracker) getReportLocked(id ids.SessionID, now time.Duration) *s
 	return report
 }
 
-func (t *sessionTracker) recordRenewal(id ids.SessionID, oldestEpoch ids.Epoch, now time.Duration) {
+// RecordRenewal restarts the expiry timer of the session id.
+func (t *Tracker) RecordRenewal(id ids.SessionID, oldestEpoch ids.Epoch, now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	report := t.getReportLocked(id, now)
@@ -52,7 +56,8 @@ func (t *sessionTracker) recordRenewal(id ids.SessionID, oldestEpoch ids.Epoch, 
 	report.renewedAt = now
 }
 
-func (t *sessionTracker) recordRelayedRenewals(sessions []uint64, now time.Duration) {
+// RecordRelayedRenewals records that sessions have reached another metadata node.
+func (t *Tracker) RecordRelayedRenewals(sessions []uint64, now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, id := range sessions {
@@ -62,7 +67,8 @@ func (t *sessionTracker) recordRelayedRenewals(sessions []uint64, now time.Durat
 	}
 }
 
-func (t *sessionTracker) forgetSessions(sessions []uint64) {
+// ForgetSessions deletes the reports of ended sessions.
+func (t *Tracker) ForgetSessions(sessions []uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, id := range sessions {
@@ -70,10 +76,10 @@ func (t *sessionTracker) forgetSessions(sessions []uint64) {
 	}
 }
 
-// computeHorizon returns the lowest epoch of the live sessions, and a session
+// ComputeHorizon returns the lowest epoch of the live sessions, and a session
 // that has it if it is below epoch. A session that has not reported to this
 // leader counts as loggedHorizon (G4).
-func (t *sessionTracker) computeHorizon(
+func (t *Tracker) ComputeHorizon(
 	live []ids.SessionID, epoch, loggedHorizon ids.Epoch,
 ) (horizon ids.Epoch, holder ids.SessionID) {
 	t.mu.Lock()

@@ -1,4 +1,4 @@
-package control
+package nodehealth
 
 import (
 	"cmp"
@@ -13,7 +13,7 @@ import (
 const (
 	// A fault needs one reporter in observersPerReporter observers, within these limits. Each reporter
 	// of the median node requires noiseFactor more, because congestion produces those for every node.
-	minReporterCount, maxReporterCount = 2, witnessCount / 2
+	minReporterCount, maxReporterCount = 2, WitnessCount / 2
 	observersPerReporter               = 4
 	noiseFactor                        = 2
 	// A disk is slow if its fastest append takes minSlowAppendLatency, and slowFactor times the median.
@@ -43,11 +43,12 @@ type observation struct {
 	clientName string
 }
 
-type metadataFault struct {
-	nodeID uint32
-	reason string
-	// mayBeDistance is set if the node may be healthy, in another site.
-	mayBeDistance bool
+// MetadataFault is the reason why a metadata node should not lead.
+type MetadataFault struct {
+	NodeID uint32
+	Reason string
+	// MayBeDistance is set if the node may be healthy, in another site.
+	MayBeDistance bool
 }
 
 // linkAnalysis holds the state of every link that was probed.
@@ -118,15 +119,6 @@ func getTypicalLatency(report *controlpb.ReportLinksRequest) int64 {
 	return getLowerMedian(latencies)
 }
 
-// getLowerMedian sorts values, and returns 0 if there are none.
-func getLowerMedian(values []int64) int64 {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
-}
-
 // classifyLinks returns the states of an observer's links to the other running nodes.
 func (a *linkAnalysis) classifyLinks(report *controlpb.ReportLinksRequest, typicalLatency int64) map[uint32]linkState {
 	states := make(map[uint32]linkState)
@@ -160,18 +152,18 @@ func (a *linkAnalysis) getOwnLatency(id uint32) int64 {
 
 // findFaults returns the nodes that should not lead, those with the strongest evidence first. A faulty node
 // explains its own bad links, so they are no evidence about any other node.
-func (a *linkAnalysis) findFaults(controlLeaderID uint32) (faults []metadataFault) {
+func (a *linkAnalysis) findFaults(controlLeaderID uint32) (faults []MetadataFault) {
 	for {
 		fault := cmp.Or(a.findMostReportedNode(), a.findSlowDisk(), a.findBadLink(controlLeaderID))
-		if fault.nodeID == 0 {
+		if fault.NodeID == 0 {
 			return faults
 		}
 		faults = append(faults, fault)
-		a.healthyNodeIDs = slices.DeleteFunc(a.healthyNodeIDs, func(id uint32) bool { return id == fault.nodeID })
+		a.healthyNodeIDs = slices.DeleteFunc(a.healthyNodeIDs, func(id uint32) bool { return id == fault.NodeID })
 	}
 }
 
-func (a *linkAnalysis) findMostReportedNode() (fault metadataFault) {
+func (a *linkAnalysis) findMostReportedNode() (fault MetadataFault) {
 	var observers []map[uint32]linkState
 	for index, client := range a.clients {
 		if len(client.Links) > 1 {
@@ -195,7 +187,7 @@ func (a *linkAnalysis) findMostReportedNode() (fault metadataFault) {
 		}
 		if badLinkCounts = append(badLinkCounts, badLinkCount); reporterCount > highestCount {
 			highestCount = reporterCount
-			fault = metadataFault{id, linkStateReasons[worstState], worstState == linkSlow}
+			fault = MetadataFault{id, linkStateReasons[worstState], worstState == linkSlow}
 		}
 	}
 	requiredCount := min(len(observers)/observersPerReporter, maxReporterCount)
@@ -204,7 +196,7 @@ func (a *linkAnalysis) findMostReportedNode() (fault metadataFault) {
 		requiredCount += noiseFactor * int(getLowerMedian(badLinkCounts))
 	}
 	if highestCount < max(requiredCount, minReporterCount) {
-		return metadataFault{}
+		return MetadataFault{}
 	}
 	return fault
 }
@@ -222,23 +214,23 @@ func (a *linkAnalysis) hasMostlyGoodLinks(links map[uint32]linkState, excludedID
 	return goodCount > badCount
 }
 
-func (a *linkAnalysis) findSlowDisk() metadataFault {
+func (a *linkAnalysis) findSlowDisk() MetadataFault {
 	var latencies []int64
 	for _, report := range a.nodeReports {
 		latencies = append(latencies, report.DiskLatencyNanoseconds)
 	}
-	limit := max(slowFactor*getMedian(latencies), int64(minSlowAppendLatency))
+	limit := ComputeSlowLimit(getMedian(latencies), minSlowAppendLatency)
 	for _, id := range a.healthyNodeIDs {
 		if a.nodeReports[id].GetDiskLatencyNanoseconds() > limit {
-			return metadataFault{nodeID: id, reason: "its disk is far slower than the others"}
+			return MetadataFault{NodeID: id, Reason: "its disk is far slower than the others"}
 		}
 	}
-	return metadataFault{}
+	return MetadataFault{}
 }
 
 // findBadLink attributes a bad link between two nodes to one of them, because transactions need a link
 // between any two leaders. It prefers the end that costs the fewest changes.
-func (a *linkAnalysis) findBadLink(controlLeaderID uint32) metadataFault {
+func (a *linkAnalysis) findBadLink(controlLeaderID uint32) MetadataFault {
 	getCost := func(id uint32) int {
 		switch {
 		case a.layout.FindNode(id).Impairment != "":
@@ -256,14 +248,14 @@ func (a *linkAnalysis) findBadLink(controlLeaderID uint32) metadataFault {
 			}
 			switch subject := "its link to " + a.layout.FindNode(other).Name; {
 			case state == linkFailed && (!a.hasLossElsewhere(first, second) || a.isPersistentLink(first, second)):
-				return metadataFault{nodeID: faultyNodeID, reason: subject + " fails"}
+				return MetadataFault{NodeID: faultyNodeID, Reason: subject + " fails"}
 			case state == linkLossy && a.hasMostlyGoodLinks(a.nodeLinks[other], faultyNodeID) &&
 				!a.hasLossElsewhere(first, second) && a.isPersistentLink(first, second):
-				return metadataFault{nodeID: faultyNodeID, reason: subject + " loses packets"}
+				return MetadataFault{NodeID: faultyNodeID, Reason: subject + " loses packets"}
 			}
 		}
 	}
-	return metadataFault{}
+	return MetadataFault{}
 }
 
 type clientFault struct {

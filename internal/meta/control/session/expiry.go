@@ -1,4 +1,4 @@
-package control
+package session
 
 import (
 	"slices"
@@ -23,9 +23,9 @@ const (
 	minOutageSessionCount = 8
 )
 
-// findExpired returns the sessions of live that have timed out or lag, ascending.
+// FindExpired returns the sessions of live that have timed out or lag, ascending.
 // isStorageUnreachable means that the leader receives no storage heartbeat.
-func (t *sessionTracker) findExpired(
+func (t *Tracker) FindExpired(
 	live []ids.SessionID, epoch ids.Epoch, now, timeout time.Duration, isStorageUnreachable bool,
 ) []uint64 {
 	t.mu.Lock()
@@ -48,7 +48,7 @@ func (t *sessionTracker) findExpired(
 	return expired
 }
 
-func (t *sessionTracker) detectOutageLocked(
+func (t *Tracker) detectOutageLocked(
 	live []ids.SessionID, now, timeout time.Duration, isStorageUnreachable bool,
 ) {
 	overdueCount := 0
@@ -64,9 +64,4 @@ func (t *sessionTracker) detectOutageLocked(
 	case areAllOverdue && overdueCount > 1, overdueCount >= minOutageSessionCount && 2*overdueCount > len(live):
 		t.outageAt = now
 	}
-}
-
-// isStorageUnreachable reports whether the map has storage nodes, of which none is up.
-func (h health) isStorageUnreachable() bool {
-	return len(h.storage) > 0 && !slices.ContainsFunc(h.storage, func(node storageHealth) bool { return node.isUp })
 }

@@ -1,4 +1,4 @@
-package control
+package session
 
 import (
 	"math/rand/v2"
@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 )
 
 const (
 	renewalTestTimeout   = 30 * time.Second
+	renewalTestWait      = 6 * time.Second
 	congestionStart      = 20 * time.Second
 	congestionEnd        = 2 * time.Minute
 	renewalSimulationEnd = 3 * time.Minute
@@ -23,28 +25,28 @@ func simulateRenewals(
 	random *rand.Rand, sessionCount int, getRoundTrip func(ids.SessionID) time.Duration,
 	check func(now time.Duration, overdue, late []ids.SessionID),
 ) {
-	tracker, wait := newSessionTracker(), getRenewalWait(renewalTestTimeout)
+	tracker, wait := NewTracker(), renewalTestWait
 	var live []ids.SessionID
 	eventTimes, isActive := make([]time.Duration, sessionCount), make([]bool, sessionCount)
 	for index := range sessionCount {
 		live, eventTimes[index] = append(live, ids.SessionID(index+1)), time.Duration(random.Int64N(int64(wait)))
 	}
-	for now := tickInterval; now < renewalSimulationEnd; now += tickInterval {
+	for now := nodehealth.TickInterval; now < renewalSimulationEnd; now += nodehealth.TickInterval {
 		for index, id := range live {
 			if isActive[index] && eventTimes[index] <= now {
-				tracker.finishRenewalCall(id, now)
+				tracker.FinishRenewalCall(id, now)
 				if isActive[index] = false; now >= congestionStart && now < congestionEnd {
 					eventTimes[index] = now + getRoundTrip(id)
 				}
 			}
 			if !isActive[index] && eventTimes[index] <= now {
-				tracker.recordRenewal(id, 1, now)
-				tracker.startRenewalCall(id, now)
+				tracker.RecordRenewal(id, 1, now)
+				tracker.StartRenewalCall(id, now)
 				isActive[index], eventTimes[index] = true, now+wait
 			}
 		}
-		tracker.updateLateness(live, now)
-		overdue, late := tracker.listUnresponsive(now, renewalTestTimeout)
+		tracker.UpdateLateness(live, now)
+		overdue, late := tracker.ListUnresponsive(now, renewalTestTimeout, wait)
 		check(now, overdue, late)
 	}
 }
@@ -83,10 +85,10 @@ func TestUniformOverloadMakesNoClientLate(t *testing.T) {
 }
 
 func TestOverlappingRenewalsAddNoLateness(t *testing.T) {
-	tracker := newSessionTracker()
-	tracker.startRenewalCall(1, time.Second)
-	tracker.startRenewalCall(1, 2*time.Second)
-	tracker.finishRenewalCall(1, 3*time.Second)
-	tracker.updateLateness([]ids.SessionID{1}, 5*time.Second)
+	tracker := NewTracker()
+	tracker.StartRenewalCall(1, time.Second)
+	tracker.StartRenewalCall(1, 2*time.Second)
+	tracker.FinishRenewalCall(1, 3*time.Second)
+	tracker.UpdateLateness([]ids.SessionID{1}, 5*time.Second)
 	require.Zero(t, tracker.reports[1].lateness)
 }

@@ -1,4 +1,4 @@
-package control
+package quota
 
 import (
 	"testing"
@@ -12,11 +12,11 @@ func TestUsageIsDistributedWhileRootShardIsDown(t *testing.T) {
 	for name, firstRootReport := range map[string]*namespacepb.GetUsageResponse{
 		"same leader": newUsageReport(100, 40, 15), "new leader": nil,
 	} {
-		var reports usageReports
-		reports.completeRound([]*namespacepb.GetUsageResponse{
+		var reports Reports
+		reports.CompleteRound([]*namespacepb.GetUsageResponse{
 			firstRootReport, newUsageReport(100, 10, 45), newUsageReport(100, 5, 50),
 		}, 1)
-		updates := planQuotaUpdates(reports.completeRound([]*namespacepb.GetUsageResponse{
+		updates := PlanUpdates(reports.CompleteRound([]*namespacepb.GetUsageResponse{
 			nil, newUsageReport(100, 55, 45), newUsageReport(100, 5, 50),
 		}, 1), 1, 1)
 		require.Empty(t, updates[0], name)
