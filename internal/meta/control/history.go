@@ -75,7 +75,8 @@ func getSpaceDeficits(h nodehealth.Snapshot) (pooledBytes, domainBytes, capacity
 		return max(int64(total*lowSpacePercent/100)-int64(available), 0)
 	}
 	return getDeficit(totalBytes, availableBytes) / placement.CopyCount,
-		getDeficit(sumStorableBytes(counted, getTotalBytes), sumStorableBytes(counted, nodehealth.StorageNode.GetAvailableBytes)),
+		getDeficit(sumStorableBytes(counted, getTotalBytes),
+			sumStorableBytes(counted, nodehealth.StorageNode.GetAvailableBytes)),
 		int64(totalBytes / placement.CopyCount)
 }
 

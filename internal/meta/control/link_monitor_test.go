@@ -47,7 +47,8 @@ func newLinkFixture(nodeCount int) *linkFixture {
 func (f *linkFixture) sendReport(source uint32, scenario linkScenario) {
 	report, key := &controlpb.ReportLinksRequest{}, nodehealth.ObserverKey{ClientName: fmt.Sprint("mount", source)}
 	if source < firstClient {
-		report.NodeId, report.DiskLatencyNanoseconds, key = source, int64(time.Millisecond), nodehealth.ObserverKey{NodeID: source}
+		report.NodeId, report.DiskLatencyNanoseconds = source, int64(time.Millisecond)
+		key = nodehealth.ObserverKey{NodeID: source}
 	}
 	report.CallsPerSecond = scenario.callRates[source]
 	if source == scenario.slowDiskID {
@@ -183,7 +184,8 @@ func TestLinkReportsMarkOnlyTheImpairedNodes(t *testing.T) {
 			require.Contains(t, f.formatProblems(), scenario.expectedProblem)
 			require.Equal(t, scenario.expectedProblem == "", f.formatProblems() == "")
 
-			require.Equal(t, scenario.expectedImpaired, f.runTicks(nodehealth.RecoveryDelay-time.Second, linkScenario{}))
+			require.Equal(t, scenario.expectedImpaired,
+				f.runTicks(nodehealth.RecoveryDelay-time.Second, linkScenario{}))
 			require.Empty(t, f.runTicks(2*time.Second, linkScenario{}))
 			require.Empty(t, f.formatProblems())
 		})

@@ -109,13 +109,13 @@ func (p *problemList) checkProbes(current nodehealth.Snapshot, faults nodehealth
 func (p *problemList) checkDataDirectories(current nodehealth.Snapshot) {
 	var failed, slow []string
 	for _, storage := range current.Storage {
-		latencyLimit := nodehealth.ComputeSlowLimit(storage.Report.GetDiskLatencyNanoseconds(), controlpb.MinSlowLatency)
+		slowLimit := nodehealth.ComputeSlowLimit(storage.Report.GetDiskLatencyNanoseconds(), controlpb.MinSlowLatency)
 		for _, disk := range storage.Report.GetDisks() {
 			switch {
 			case !storage.IsUp:
 			case disk.Fault != "":
 				failed = append(failed, fmt.Sprintf("%s:%s (%.200s)", storage.Node.Name, disk.Directory, disk.Fault))
-			case disk.LatencyNanoseconds > latencyLimit:
+			case disk.LatencyNanoseconds > slowLimit:
 				slow = append(slow, storage.Node.Name+":"+disk.Directory)
 			}
 		}

@@ -22,7 +22,8 @@ const (
 	// A report is used for reportLifetime, or for backgroundReportLifetime if it is not a witness's.
 	reportLifetime           = 1500 * time.Millisecond
 	backgroundReportLifetime = 5 * time.Second
-	// A fault must be present for these durations, in addition to the window of the probes.
+	// NodeConfirmationDelay and clientConfirmationDelay are how long a fault must be present,
+	// in addition to the window of the probes.
 	NodeConfirmationDelay   = 1500 * time.Millisecond
 	clientConfirmationDelay = 6 * time.Second
 	// A client's saturated link is slow only at times. So a gap does not restart the
@@ -77,7 +78,7 @@ type LinkDiagnosis struct {
 	RunningIDs, RecoveringIDs []uint32
 	// These are sorted descriptions.
 	CutClients, SlowClients, FailedStorageLinks, LossyBusyNodes []string
-	// RelayedCutClients are the CutClients of the sound nodes, whose reports may not reach this one.
+	// RelayedCutClients are the CutClients of the healthy nodes, whose reports may not reach this one.
 	RelayedCutClients []string
 }
 

@@ -58,7 +58,7 @@ func (a *linkAnalysis) isPersistentLink(first, second uint32) bool {
 	}) > 0
 }
 
-// hasLossElsewhere reports whether a link between two sound nodes other than first and second is lossy.
+// hasLossElsewhere reports whether a link between two healthy nodes other than first and second is lossy.
 func (a *linkAnalysis) hasLossElsewhere(first, second uint32) bool {
 	for index, source := range a.healthyNodeIDs {
 		for _, target := range a.healthyNodeIDs[:index] {

@@ -201,7 +201,7 @@ func (a *linkAnalysis) findMostReportedNode() (fault MetadataFault) {
 	return fault
 }
 
-// hasMostlyGoodLinks considers the links to the sound nodes other than excludedID.
+// hasMostlyGoodLinks considers the links to the healthy nodes other than excludedID.
 func (a *linkAnalysis) hasMostlyGoodLinks(links map[uint32]linkState, excludedID uint32) bool {
 	goodCount, badCount := 0, 0
 	for _, id := range a.healthyNodeIDs {
@@ -264,7 +264,7 @@ type clientFault struct {
 	nodeNames []string
 }
 
-// findClientFaults returns, by client name, the worst links to the sound nodes. Latency is
+// findClientFaults returns, by client name, the worst links to the healthy nodes. Latency is
 // compared between clients. It must follow findFaults.
 func (a *linkAnalysis) findClientFaults() map[string]clientFault {
 	var latencies []int64

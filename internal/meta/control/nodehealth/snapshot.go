@@ -20,14 +20,14 @@ type Snapshot struct {
 }
 
 // IsStorageUnreachable reports whether the map has storage nodes, of which none is up.
-func (h Snapshot) IsStorageUnreachable() bool {
-	return len(h.Storage) > 0 && !slices.ContainsFunc(h.Storage, func(node StorageNode) bool { return node.IsUp })
+func (s Snapshot) IsStorageUnreachable() bool {
+	return len(s.Storage) > 0 && !slices.ContainsFunc(s.Storage, func(node StorageNode) bool { return node.IsUp })
 }
 
 // FindUnswept returns a node that is not down and has not swept the cycle with
 // the given epoch or a later one, or nil.
-func (h Snapshot) FindUnswept(epoch uint64) *controlpb.StorageNode {
-	for _, current := range h.Storage {
+func (s Snapshot) FindUnswept(epoch uint64) *controlpb.StorageNode {
+	for _, current := range s.Storage {
 		if current.Node.State != stateRemoved && !current.Node.Down && current.Report.GetSweptEpoch() < epoch {
 			return current.Node
 		}
@@ -36,15 +36,15 @@ func (h Snapshot) FindUnswept(epoch uint64) *controlpb.StorageNode {
 }
 
 // IsGroupSettled reports whether exactly the planned nodes vote in a group.
-func (h Snapshot) IsGroupSettled(id int) bool {
-	return h.Groups[id].GetIsSettled() && slices.Equal(h.Groups[id].MemberIds, h.ClusterMap.Metadata.Groups[id].NodeIds)
+func (s Snapshot) IsGroupSettled(id int) bool {
+	return s.Groups[id].GetIsSettled() && slices.Equal(s.Groups[id].MemberIds, s.ClusterMap.Metadata.Groups[id].NodeIds)
 }
 
 // IsMetadataDrained reports whether no group has or is to have a replica on a
 // node. A group without a report may have one.
-func (h Snapshot) IsMetadataDrained(id uint32) bool {
-	for groupID, group := range h.ClusterMap.Metadata.Groups {
-		if report := h.Groups[groupID]; report == nil || slices.Contains(group.NodeIds, id) ||
+func (s Snapshot) IsMetadataDrained(id uint32) bool {
+	for groupID, group := range s.ClusterMap.Metadata.Groups {
+		if report := s.Groups[groupID]; report == nil || slices.Contains(group.NodeIds, id) ||
 			slices.Contains(report.VoterIds, id) {
 			return false
 		}
@@ -52,26 +52,28 @@ func (h Snapshot) IsMetadataDrained(id uint32) bool {
 	return true
 }
 
-func (h Snapshot) IsMetadataReady() bool {
-	for index, node := range h.ClusterMap.GetMetadata().GetNodes() {
-		if node.State != stateRemoved && !h.IsMetadataUp[index] {
+// IsMetadataReady reports whether every metadata node is up and every group has a leader.
+func (s Snapshot) IsMetadataReady() bool {
+	for index, node := range s.ClusterMap.GetMetadata().GetNodes() {
+		if node.State != stateRemoved && !s.IsMetadataUp[index] {
 			return false
 		}
 	}
-	return !slices.Contains(h.Groups, nil)
+	return !slices.Contains(s.Groups, nil)
 }
 
-func (h Snapshot) ListMetadataNodes() []*controlpb.NodeStatus {
+// ListMetadataNodes returns the status of the metadata nodes that are not removed.
+func (s Snapshot) ListMetadataNodes() []*controlpb.NodeStatus {
 	var nodes []*controlpb.NodeStatus
-	for index, node := range h.ClusterMap.GetMetadata().GetNodes() {
+	for index, node := range s.ClusterMap.GetMetadata().GetNodes() {
 		if node.State == stateRemoved {
 			continue
 		}
 		status := &controlpb.NodeStatus{
 			Id: node.Id, Name: node.Name, Address: node.Address, FailureDomain: node.FailureDomain, State: node.State,
-			IsUp: h.IsMetadataUp[index], IsDrained: h.IsMetadataDrained(node.Id),
+			IsUp: s.IsMetadataUp[index], IsDrained: s.IsMetadataDrained(node.Id),
 		}
-		for _, group := range h.Groups {
+		for _, group := range s.Groups {
 			if slices.Contains(group.GetVoterIds(), node.Id) {
 				status.ReplicaCount++
 			}
@@ -84,14 +86,15 @@ func (h Snapshot) ListMetadataNodes() []*controlpb.NodeStatus {
 	return nodes
 }
 
-func (h Snapshot) ListStorageNodes() []*controlpb.NodeStatus {
+// ListStorageNodes returns the status of the storage nodes that are not removed.
+func (s Snapshot) ListStorageNodes() []*controlpb.NodeStatus {
 	var nodes []*controlpb.NodeStatus
-	for _, storage := range h.Storage {
+	for _, storage := range s.Storage {
 		if node := storage.Node; node.State != stateRemoved {
 			nodes = append(nodes, &controlpb.NodeStatus{
 				Id: node.Id, Name: node.Name, Address: node.Address,
 				FailureDomain: node.FailureDomain, State: node.State,
-				IsUp: storage.IsUp, IsDrained: storage.IsDrained(h.ClusterMap.CleanVersion), Report: storage.Report,
+				IsUp: storage.IsUp, IsDrained: storage.IsDrained(s.ClusterMap.CleanVersion), Report: storage.Report,
 			})
 		}
 	}

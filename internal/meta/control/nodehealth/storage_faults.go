@@ -248,13 +248,13 @@ func (a *probeAnalysis) hasBadTransfers(probed *probedNode, isBad func(transfer)
 
 // addLinkFaults adds the failed transfers that the faults of nodes do not explain.
 func (a *probeAnalysis) addLinkFaults(faults map[FaultSubject]storageFault) {
-	isSound := func(probed *probedNode) bool {
+	isHealthy := func(probed *probedNode) bool {
 		_, hasFault := faults[FaultSubject{NodeID: probed.Node.Id}]
 		return probed.IsUp && !hasFault
 	}
 	for _, source := range a.nodes {
 		for _, result := range source.transfers[outgoing] {
-			if target := result.peer; result.HasFailed && isSound(source) && isSound(target) {
+			if target := result.peer; result.HasFailed && isHealthy(source) && isHealthy(target) {
 				link := FaultSubject{source.Node.Id, target.Node.Id}
 				faults[link] = storageFault{Kind: FaultLink, Reason: source.Node.Name + " to " + target.Node.Name}
 			}

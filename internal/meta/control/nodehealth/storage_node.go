@@ -22,29 +22,29 @@ type StorageNode struct {
 
 // GetAvailableBytes takes a node that has not reported to this leader for empty, so
 // that neither an election nor an outage makes the cluster look full.
-func (storage StorageNode) GetAvailableBytes() uint64 {
-	if storage.Report == nil {
-		return storage.Node.CapacityBytes
+func (s StorageNode) GetAvailableBytes() uint64 {
+	if s.Report == nil {
+		return s.Node.CapacityBytes
 	}
-	return storage.Report.AvailableBytes
+	return s.Report.AvailableBytes
 }
 
 // IsReportMissing reports whether a node that should be up has not reported to this leader.
-func (storage StorageNode) IsReportMissing() bool {
-	return storage.Node.IsExpected() && !storage.Node.Down && storage.Report == nil
+func (s StorageNode) IsReportMissing() bool {
+	return s.Node.IsExpected() && !s.Node.Down && s.Report == nil
 }
 
 // IsDrained reports whether other nodes are known to have every block of the node.
-func (h StorageNode) IsDrained(cleanVersion uint64) bool {
-	if h.HasUnreachableBlocks() {
-		return h.Node.IsEvacuated
+func (s StorageNode) IsDrained(cleanVersion uint64) bool {
+	if s.HasUnreachableBlocks() {
+		return s.Node.IsEvacuated
 	}
 	// The clean version may have passed the node while it was out, so its own counts too.
-	return !h.Node.HasWeight() && h.Node.GetWeightVersion() <= min(cleanVersion, h.Report.GetCleanVersion())
+	return !s.Node.HasWeight() && s.Node.GetWeightVersion() <= min(cleanVersion, s.Report.GetCleanVersion())
 }
 
 // HasUnreachableBlocks reports whether the node is out or has an unusable disk.
-func (h StorageNode) HasUnreachableBlocks() bool {
+func (s StorageNode) HasUnreachableBlocks() bool {
 	isUnusable := func(disk *controlpb.DiskReport) bool { return disk.Fault != "" }
-	return h.Node.Out || slices.ContainsFunc(h.Report.GetDisks(), isUnusable)
+	return s.Node.Out || slices.ContainsFunc(s.Report.GetDisks(), isUnusable)
 }
