@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
@@ -109,7 +110,7 @@ type quorum struct {
 	candidateCount   int
 	refusalCount     int
 	refusedPassCount int
-	backoff          time.Duration
+	passDelays       backoff.Sequence
 	// nextPassTime is zero while the current pass has not exhausted its candidates.
 	nextPassTime time.Time
 	lastRefusal  error
@@ -123,6 +124,7 @@ func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
 	q := &quorum{
 		operation:      op,
 		client:         c,
+		passDelays:     backoff.New(minBackoff, maxBackoff),
 		results:        make(chan *attempt, op.requiredCount),
 		typicalLatency: op.tracker.getMedianLatency(op.byteCount),
 	}
@@ -262,11 +264,12 @@ func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
 		if len(q.inFlight) == 0 {
 			q.leaveWindow(false)
 		}
-		q.backoff = min(max(2*q.backoff, minBackoff), maxBackoff)
+		delay := q.passDelays.Next()
 		if q.countHedgedAttempts() > maxFailedNodeCount {
-			q.backoff = minStalledDelay // The others have just refused, and retries add to the overload.
+			delay = minStalledDelay // The others have just refused, and retries add to the overload.
+			q.passDelays.ContinueAfter(delay)
 		}
-		q.nextPassTime = now.Add(q.backoff)
+		q.nextPassTime = now.Add(delay)
 		return nil
 	case now.Before(q.nextPassTime):
 		return nil

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
@@ -85,7 +86,7 @@ func (t *nodeTracker) getStateLocked(id ids.NodeID) *nodeState {
 
 func (s *nodeState) extendAvoidance(now time.Time) {
 	if excess := s.failureCount - failureThreshold; excess >= 0 {
-		s.avoidUntil = now.Add(min(minAvoidance<<min(2*excess, 16), maxAvoidance))
+		s.avoidUntil = now.Add(backoff.GetDelay(minAvoidance, maxAvoidance, 2*excess))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
@@ -55,7 +56,7 @@ func Synchronize(ctx context.Context, client *controlclient.Client) error {
 // of the machine, which stops its monotonic clock.
 func FollowLeader(ctx context.Context, client *controlclient.Client) {
 	clock, lastSuccess, needsReport := client.Endpoint().Clock, time.Now(), false
-	for delay := firstCheckInterval; ctxtime.Sleep(ctx, delay); delay = min(2*delay, checkInterval) {
+	for delays := backoff.New(firstCheckInterval, checkInterval); ctxtime.Sleep(ctx, delays.Next()); {
 		isDifferent := getWallOffset(clock).Abs() > hlc.MaxLead/2
 		if isDifferent || needsReport || !clock.IsSynchronized() || time.Since(lastSuccess) >= refreshInterval {
 			// The process's session or heartbeat logs that the leader is unavailable.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
@@ -45,7 +46,7 @@ func ServeClock(endpoint *rpc.Endpoint) {
 
 // FollowSources keeps a metadata node's clock at the cluster time until ctx ends.
 func FollowSources(ctx context.Context, client *controlclient.Client) {
-	for delay := firstCheckInterval; ctx.Err() == nil; {
+	for delays := backoff.New(firstCheckInterval, checkInterval); ctx.Err() == nil; {
 		current, changed := client.WatchMap()
 		if current == nil {
 			select {
@@ -56,11 +57,13 @@ func FollowSources(ctx context.Context, client *controlclient.Client) {
 		}
 		addresses := listSources(current.Record())
 		correctClock(client.Endpoint().Clock, readSources(ctx, client.Endpoint().Pool, addresses), len(addresses))
-		ctxtime.Sleep(ctx, delay)
-		if delay = min(2*delay, checkInterval); !client.Endpoint().Clock.IsSynchronized() {
+		delay := delays.Next()
+		if !client.Endpoint().Clock.IsSynchronized() {
 			// A new shard leader is waiting for the cluster time.
 			delay = min(delay, sourceTimeout/4)
+			delays.ContinueAfter(delay)
 		}
+		ctxtime.Sleep(ctx, delay)
 	}
 }
 

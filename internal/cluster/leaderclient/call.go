@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -236,12 +237,11 @@ func (c *call[Request, Response]) waitBeforeRetry(
 	if hasTurn || overloadDelay > 0 || retryIndex < immediateRetryCount || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	backoff := minBackoff << min(retryIndex-immediateRetryCount, 16)
-	if backoff >= maxBackoff {
-		backoff = maxBackoff
+	delay := backoff.GetDelay(minBackoff, maxBackoff, retryIndex-immediateRetryCount)
+	if delay == maxBackoff {
 		c.router.refreshReplicas()
 	}
-	ctxtime.Sleep(ctx, backoff/2+rand.N(backoff/2))
+	ctxtime.Sleep(ctx, delay/2+rand.N(delay/2))
 	return ctx.Err()
 }
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 )
@@ -30,7 +31,8 @@ type Pool interface {
 
 // MaintainConnections dials the nodes that are up, in random order, until ctx ends.
 func MaintainConnections(ctx context.Context, pool Pool, listNodes func() []*placement.Node) {
-	for interval := minRoundInterval; ctx.Err() == nil; interval = min(2*interval, maxRoundInterval) {
+	for intervals := backoff.New(minRoundInterval, maxRoundInterval); ctx.Err() == nil; {
+		interval := intervals.Next()
 		nodes := listNodes()
 		for _, index := range rand.Perm(len(nodes)) {
 			if nodes[index].Down || ctx.Err() != nil {

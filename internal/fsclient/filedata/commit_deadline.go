@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -78,8 +79,8 @@ func (p *commitPlan) mutateBeforeDeadline(
 	if deadline == nil || commit.Draft {
 		return store.mutate(ctx, p.options.Session, request)
 	}
-	for timeout := CommitTimeout; ; timeout = min(2*timeout, maxCommitTimeout) {
-		attemptDeadline, err := deadline.beginAttempt(timeout)
+	for timeouts := backoff.New(CommitTimeout, maxCommitTimeout); ; {
+		attemptDeadline, err := deadline.beginAttempt(timeouts.Next())
 		if err != nil {
 			return nil, err
 		}

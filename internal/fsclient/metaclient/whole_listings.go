@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -26,10 +27,9 @@ func (page DirectoryPage) IsWholeListing() bool {
 // permission. If the leaders lose the changes, it starts again until the timeout after the first loss.
 func (c *Client) ReadWholeListing(ctx context.Context, directory uint64) (*partition.PackedListing, error) {
 	listing, err := c.partitions.ReadWholeListing(ctx, directory)
-	deadline, backoff := ctxtime.NewDeadline(c.router.Timeout()), minListingBackoff
-	for errors.Is(err, partition.ErrChangesLost) && !deadline.HasPassed() && ctxtime.Sleep(ctx, rand.N(backoff)) {
+	deadline, delays := ctxtime.NewDeadline(c.router.Timeout()), backoff.New(minListingBackoff, maxListingBackoff)
+	for errors.Is(err, partition.ErrChangesLost) && !deadline.HasPassed() && ctxtime.Sleep(ctx, rand.N(delays.Next())) {
 		listing, err = c.partitions.ReadWholeListing(ctx, directory)
-		backoff = min(2*backoff, maxListingBackoff)
 	}
 	return listing, err
 }

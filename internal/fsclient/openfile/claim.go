@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
@@ -50,14 +51,14 @@ func (h *Handle) claimsAtOpen() bool {
 // claimAtOpen makes the claim that the sharing of the new handle h requires. After any error of that open, the caller
 // must call releaseClaimOfFailedOpen.
 func (h *Handle) claimAtOpen(ctx context.Context) error {
-	for interval := CloseDelay; h.claimsAtOpen(); interval = min(2*interval, maxClaimPollInterval) {
+	for intervals := backoff.New(CloseDelay, maxClaimPollInterval); h.claimsAtOpen(); {
 		err := h.claimUntilClose(ctx)
 		switch {
 		case !errors.Is(err, syscall.ENOLCK):
 			return err
 		case h.sharing != applications.SharedAfterWait:
 			return syscall.EBUSY
-		case !ctxtime.Sleep(ctx, interval):
+		case !ctxtime.Sleep(ctx, intervals.Next()):
 			return ctx.Err()
 		}
 	}

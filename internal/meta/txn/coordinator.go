@@ -27,7 +27,7 @@ type coordinator struct {
 	directorySlot *uint32
 	split         *shardpb.SplitDirectory
 	startNs       int64
-	backoff       backoff
+	backoff       retryTimer
 	// isSequential is set once staging has been tried.
 	isSequential bool
 	// queuedName is set once the rename has entered the queue of its destination.
@@ -59,7 +59,7 @@ type coordinator struct {
 func (d *Driver) Mutate(
 	ctx context.Context, request *namespacepb.MutateRequest, directorySlot *uint32,
 ) (*namespacepb.MutateResponse, error) {
-	return (&coordinator{Driver: d, request: request, directorySlot: directorySlot, backoff: d.newBackoff()}).run(ctx)
+	return (&coordinator{Driver: d, request: request, directorySlot: directorySlot, backoff: d.newRetryTimer()}).run(ctx)
 }
 
 func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, error) {

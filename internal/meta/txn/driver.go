@@ -30,6 +30,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
@@ -167,18 +168,17 @@ const (
 	maxBackoff = 32 * time.Millisecond
 )
 
-// backoff paces the retries of one call.
-type backoff struct {
+// retryTimer paces the retries of one call.
+type retryTimer struct {
 	runtime Runtime
-	limit   time.Duration
+	delays  backoff.Sequence
 }
 
-func (d *Driver) newBackoff() backoff {
-	return backoff{runtime: d.options.Runtime, limit: minBackoff}
+func (d *Driver) newRetryTimer() retryTimer {
+	return retryTimer{runtime: d.options.Runtime, delays: backoff.New(minBackoff, maxBackoff)}
 }
 
-func (b *backoff) wait(ctx context.Context) error {
-	half := b.limit / 2
-	b.limit = min(2*b.limit, maxBackoff)
+func (b *retryTimer) wait(ctx context.Context) error {
+	half := b.delays.Next() / 2
 	return b.runtime.Sleep(ctx, half+time.Duration(b.runtime.GetRandom()%uint64(half)))
 }

@@ -14,7 +14,7 @@ import (
 // which blocks no other call. The slots of split must differ. It fails with the kind
 // Conflict unless namespace.Reader.CanSplit holds.
 func (d *Driver) SplitDirectory(ctx context.Context, split *shardpb.SplitDirectory) error {
-	c := &coordinator{Driver: d, request: new(namespacepb.MutateRequest), split: split, backoff: d.newBackoff()}
+	c := &coordinator{Driver: d, request: new(namespacepb.MutateRequest), split: split, backoff: d.newRetryTimer()}
 	_, err := c.run(ctx)
 	return err
 }
@@ -66,5 +66,5 @@ func (d *Driver) waitForEntryIntents(ctx context.Context, directory uint64) erro
 		return nil
 	}
 	slices.SortFunc(transactions, shardpb.ComparePriority)
-	return d.waitForAll(ctx, transactions, new(d.newBackoff()))
+	return d.waitForAll(ctx, transactions, new(d.newRetryTimer()))
 }

@@ -34,7 +34,7 @@ func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 	if request.Round > 0 {
 		holder = request.Transaction
 	}
-	retry := d.newBackoff()
+	retry := d.newRetryTimer()
 	for {
 		blocker := d.findExcessIntent(request.Steps)
 		if blocker == nil || d.options.Machine.HasIntent(request.Transaction) {
@@ -160,7 +160,7 @@ func retryRead[Response any](
 	ctx context.Context, d *Driver, holder *shardpb.Transaction, read func(namespace.Reader) (*Response, error),
 ) (*Response, error) {
 	reader := d.options.Machine.NewReader(d.options.Database)
-	retry, waiting := d.newBackoff(), waitingRead{driver: d}
+	retry, waiting := d.newRetryTimer(), waitingRead{driver: d}
 	defer waiting.unregister()
 	var earlyChanges stagedChanges
 	for {
@@ -186,7 +186,7 @@ func retryRead[Response any](
 }
 
 // waitForAll returns when the database shows the resolution of all transactions.
-func (d *Driver) waitForAll(ctx context.Context, transactions []*shardpb.Transaction, retry *backoff) error {
+func (d *Driver) waitForAll(ctx context.Context, transactions []*shardpb.Transaction, retry *retryTimer) error {
 	for _, transaction := range transactions {
 		// waitOrYield would sleep once for each resolved transaction, and a hot directory has hundreds.
 		if !d.options.Machine.HasIntent(transaction) {
@@ -203,7 +203,7 @@ func (d *Driver) waitForAll(ctx context.Context, transactions []*shardpb.Transac
 // waitOrYield returns nil once blocker's intents on this shard are resolved. If
 // holder, the waiting transaction, has intents and must not wait for blocker, it
 // returns errYielded instead.
-func (d *Driver) waitOrYield(ctx context.Context, holder, blocker *shardpb.Transaction, retry *backoff) error {
+func (d *Driver) waitOrYield(ctx context.Context, holder, blocker *shardpb.Transaction, retry *retryTimer) error {
 	if !d.options.Machine.HasIntent(blocker) {
 		// The resolution is in a batch that is about to be committed.
 		return retry.wait(ctx)
@@ -224,7 +224,7 @@ func (d *Driver) waitOrYield(ctx context.Context, holder, blocker *shardpb.Trans
 }
 
 // pollDecision is waitOrYield for a call that asks the decider itself.
-func (d *Driver) pollDecision(ctx context.Context, holder, blocker *shardpb.Transaction, retry *backoff) error {
+func (d *Driver) pollDecision(ctx context.Context, holder, blocker *shardpb.Transaction, retry *retryTimer) error {
 	for d.options.Machine.HasIntent(blocker) {
 		response, err := d.options.Peers.GetDecision(ctx, &shardpb.GetDecisionRequest{Transaction: blocker})
 		switch {

@@ -201,7 +201,7 @@ func (d *Driver) openStagedView(blocker *shardpb.Transaction) (view namespace.St
 }
 
 // waitForEffect returns when a staged mutation has taken effect, or its attempt has ended.
-func (d *Driver) waitForEffect(ctx context.Context, transaction *shardpb.Transaction, retry *backoff) error {
+func (d *Driver) waitForEffect(ctx context.Context, transaction *shardpb.Transaction, retry *retryTimer) error {
 	for {
 		d.mu.Lock()
 		change, isStaged := d.mu.stagedChanges[transaction.GetID()]
@@ -276,5 +276,5 @@ func (d *Driver) WaitForDecisions(ctx context.Context) error {
 	undecided := slices.DeleteFunc(d.options.Machine.ListIntents(), func(transaction *shardpb.Transaction) bool {
 		return ids.GroupID(transaction.Decider) != d.options.Group
 	})
-	return d.waitForAll(ctx, undecided, new(d.newBackoff()))
+	return d.waitForAll(ctx, undecided, new(d.newRetryTimer()))
 }

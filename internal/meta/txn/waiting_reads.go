@@ -58,7 +58,7 @@ func (w *waitingRead) unregister() {
 
 // waitForEarlierReads returns when the reads that now wait on the inodes of steps have ended.
 func (d *Driver) waitForEarlierReads(ctx context.Context, steps []*shardpb.Step) error {
-	sequence, retry := d.readSequence.Load(), d.newBackoff()
+	sequence, retry := d.readSequence.Load(), d.newRetryTimer()
 	for backoffCount := 0; backoffCount < maxPrepareBackoffs && d.hasWaitingRead(steps, sequence); backoffCount++ {
 		if err := retry.wait(ctx); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/probe"
@@ -38,7 +39,7 @@ type slot struct {
 	// lastInstance identifies the directory of the last attempt, which is not reopened before reopenTime.
 	lastInstance directoryInstance
 	reopenTime   time.Time
-	reopenDelay  time.Duration
+	reopenCount  int
 }
 
 type openResult struct {
@@ -92,8 +93,8 @@ func (slot *slot) monitorDisk(ctx context.Context, disk *disk) {
 }
 
 func (slot *slot) delayReopening() {
-	slot.reopenDelay = min(max(2*slot.reopenDelay, minReopenDelay), maxReopenDelay)
-	slot.reopenTime = time.Now().Add(slot.reopenDelay)
+	slot.reopenTime = time.Now().Add(backoff.GetDelay(minReopenDelay, maxReopenDelay, slot.reopenCount))
+	slot.reopenCount++
 }
 
 // attachDisk makes one attempt to return the slot to service.

@@ -33,6 +33,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -217,24 +218,23 @@ func (repairer *Repairer) Run(ctx context.Context) {
 
 	fullPass := time.NewTicker(fullPassInterval)
 	defer fullPass.Stop()
-	retryDelay := minRetryDelay
+	retryDelays := backoff.New(minRetryDelay, maxRetryDelay)
 	for ctx.Err() == nil {
 		clusterMap, mapChanged := repairer.options.Maps.WatchMap()
 		// While work is left, new dirty groups wait for the retry, so that a
 		// stream of them does not repeat the failing part.
 		dirtySignal, retry := repairer.dirtySignal, (<-chan time.Time)(nil)
 		if repairer.runPass(ctx, clusterMap) {
-			retryDelay = minRetryDelay
+			retryDelays.Reset()
 		} else {
-			dirtySignal, retry = nil, time.After(retryDelay)
-			retryDelay = min(2*retryDelay, maxRetryDelay)
+			dirtySignal, retry = nil, time.After(retryDelays.Next())
 		}
 		repairer.options.OnPass()
 		select {
 		case <-ctx.Done():
 		case <-retry:
 		case <-mapChanged:
-			retryDelay = minRetryDelay
+			retryDelays.Reset()
 		case <-dirtySignal:
 			ctxtime.Sleep(ctx, batchDelay)
 		case <-fullPass.C:

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 )
 
@@ -107,7 +108,8 @@ func (g *workerGroup) read(name string, message any) error {
 // receive polls until the named message exists or a worker has aborted.
 func (g *workerGroup) receive(name string, message any) error {
 	deadline := time.Now().Add(messageTimeout)
-	for interval := time.Millisecond; ; interval = min(2*interval, maxPollInterval) {
+	for intervals := backoff.New(time.Millisecond, maxPollInterval); ; {
+		interval := intervals.Next()
 		if err := g.read(name, message); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

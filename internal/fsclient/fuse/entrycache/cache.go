@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
@@ -195,8 +196,8 @@ func (c *Cache) ConfirmWhen(thread Thread, isProcessed func() bool) {
 	}
 	g := findGrant()
 	go func() {
-		for delay := pollInterval; g != nil && findGrant() == g; delay = min(2*delay, leaseMargin/4) {
-			if time.Sleep(delay); isProcessed() {
+		for delays := backoff.New(pollInterval, leaseMargin/4); g != nil && findGrant() == g; {
+			if time.Sleep(delays.Next()); isProcessed() {
 				c.mu.Lock()
 				if c.mu.unconfirmed[thread] == g {
 					c.confirmLocked(thread, g)
