@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -21,12 +22,12 @@ func (l *leader) beginRestore(ctx context.Context) (attempt uint64, _ error) {
 	if l.getMap().GetClusterVersion() < version.Format4 {
 		return 0, nil
 	}
-	err := l.editMap(ctx, func(editor *mapEditor) error {
-		if err := editor.next.CheckUnused(); err != nil {
+	err := l.editMap(ctx, func(editor *membership.Editor) error {
+		if err := editor.Next.CheckUnused(); err != nil {
 			return err
 		}
-		editor.next.RestoreAttempt++
-		attempt, editor.isChanged = editor.next.RestoreAttempt, true
+		editor.Next.RestoreAttempt++
+		attempt, editor.IsChanged = editor.Next.RestoreAttempt, true
 		return nil
 	})
 	if err != nil {

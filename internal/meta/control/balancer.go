@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -52,20 +52,10 @@ func (l *leader) balanceWeights(record *controlpb.ClusterMap) error {
 		return nil
 	}
 	l.logger.Info("balancing the weights of the storage nodes; repair moves the affected blocks")
-	return l.editMap(l.ctx, func(editor *mapEditor) error {
-		if editor.next.RepairVersion == record.RepairVersion {
-			editor.setBalancedWeights(weights)
+	return l.editMap(l.ctx, func(editor *membership.Editor) error {
+		if editor.Next.RepairVersion == record.RepairVersion {
+			editor.SetBalancedWeights(weights)
 		}
 		return nil
 	})
-}
-
-func (e *mapEditor) setBalancedWeights(weights map[ids.NodeID]uint64) {
-	for id, weight := range weights {
-		if weight != placement.GetActiveWeight(e.next.StorageNodes[id-1]) {
-			node := e.editStorageNode(uint32(id))
-			node.BalancedWeight = weight
-			e.updateWeight(node)
-		}
-	}
 }

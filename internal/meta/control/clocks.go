@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
@@ -33,7 +34,7 @@ type clockOwner struct {
 func (l *leader) receiveClockReport(
 	ctx context.Context, request *controlpb.ReportClockRequest,
 ) (*nodepb.ClockReading, error) {
-	if err := checkLength("host_name", request.HostName); err != nil {
+	if err := controlpb.CheckLength("host_name", request.HostName); err != nil {
 		return nil, err
 	}
 	owner, offset := clockOwner{rpc.GetPeer(ctx).Name, request.HostName}, time.Duration(request.WallOffsetNanoseconds)
@@ -66,12 +67,12 @@ func (t *clockTracker) listWrongClocks(now time.Duration) (descriptions []string
 	return descriptions
 }
 
-func (l *leader) checkClocks(problems *problemList) {
+func (l *leader) checkClocks(problems *problem.List) {
 	wrongClocks := l.clocks.listWrongClocks(l.getElapsed())
-	reportNames(problems.addWarning, "clocks differ from the cluster time", wrongClocks,
+	problem.ReportNames(problems.AddWarning, "clocks differ from the cluster time", wrongClocks,
 		"correct the time on these machines; Vulcan ignores it, but their programs do not")
 	if !l.shards.client.Endpoint().Clock.IsSynchronized() && l.getElapsed() > clockReportLifetime {
-		problems.addWarning("no two servers have confirmed the time of day, so each uses its own clock",
+		problems.AddWarning("no two servers have confirmed the time of day, so each uses its own clock",
 			"correct the servers' clocks, or finish their upgrade")
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -28,8 +30,8 @@ func (l *leader) raiseClusterVersion(format version.Format) error {
 	if err := l.shards.raiseFormat(l.ctx, format); err != nil {
 		return err
 	}
-	err := l.editMap(l.ctx, func(editor *mapEditor) error {
-		editor.next.ClusterFormat, editor.isChanged = uint32(format), true
+	err := l.editMap(l.ctx, func(editor *membership.Editor) error {
+		editor.Next.ClusterFormat, editor.IsChanged = uint32(format), true
 		return nil
 	})
 	if err == nil {
@@ -65,11 +67,11 @@ func checkNewestFormat(clusterMap *controlpb.ClusterMap, name string, field uint
 	return nil
 }
 
-func (l *leader) checkClusterVersion(problems *problemList, clusterMap *controlpb.ClusterMap) {
+func (l *leader) checkClusterVersion(problems *problem.List, clusterMap *controlpb.ClusterMap) {
 	if clusterMap.GetClusterVersion() < version.NewestFormat {
 		subject := fmt.Sprintf("the cluster version stays %d until these nodes report version %d",
 			clusterMap.GetClusterVersion(), version.NewestFormat)
-		reportNames(problems.addWarning, subject, l.nodes.ListOutdatedNodes(clusterMap),
+		problem.ReportNames(problems.AddWarning, subject, l.nodes.ListOutdatedNodes(clusterMap),
 			"upgrade and restart them one at a time, and then the mounts")
 	}
 }

@@ -15,7 +15,7 @@ func TestUpgradeWaitsForEveryStorageNodeThatIsIn(t *testing.T) {
 	nodes.RecordStorage(1, &controlpb.StorageReport{NewestFormat: uint32(version.NewestFormat)}, 0)
 	fixture.current.Metadata = nil
 	require.Equal(t, []string{"storage2", "storage3"}, nodes.ListOutdatedNodes(fixture.current))
-	fixture.current.StorageNodes[2].State = stateRemoved
+	fixture.current.StorageNodes[2].State = controlpb.NodeState_NODE_STATE_REMOVED
 	require.Equal(t, []string{"storage2"}, nodes.ListOutdatedNodes(fixture.current))
 }
 

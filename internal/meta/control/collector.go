@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -109,14 +110,14 @@ func (l *leader) waitForNextCycle(markDuration time.Duration) (retention time.Du
 		}
 		current := l.getHealth()
 		retention, pause := l.policy.Retention, max(l.policy.GCInterval, markDuration)
-		isItemTrimDue := l.history.isItemTrimDue(current.ClusterMap.GetIsMetadataFull(), l.getElapsed())
-		if l.history.observeSpace(current, l.getElapsed()) || isItemTrimDue {
+		isItemTrimDue := l.history.IsItemTrimDue(current.ClusterMap.GetIsMetadataFull(), l.getElapsed())
+		if l.history.ObserveSpace(current, l.getElapsed()) || isItemTrimDue {
 			pause = min(pause, lowSpaceInterval)
 		}
 		// A sweep that takes far longer than the mark has probably failed.
 		sweepWait := min(10*pause, maxSweepWait)
 		cycle := l.state.view.Load().cycle
-		if isAuditDue(current, cycle) {
+		if membership.IsAuditDue(current, cycle) {
 			pause = markDuration
 		}
 		isSwept := current.FindUnswept(cycle.GetEpoch()) == nil

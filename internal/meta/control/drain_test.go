@@ -13,14 +13,14 @@ import (
 func TestDrainPausesWhileFewerThanThreeOtherNodesAreUp(t *testing.T) {
 	f := newMapFixture(t, 4)
 	f.current.ClusterFormat = uint32(version.Format3)
-	require.NoError(t, f.setState(1, stateDraining, false))
+	require.NoError(t, f.setState(1, controlpb.NodeState_NODE_STATE_DRAINING, false))
 	f.runTicks(f.leader.policy.DownTimeout+2*time.Second, 2)
 	require.Equal(t, []uint32{1, 2, 3, 4}, f.listNodeIDs((*controlpb.StorageNode).HasWeight))
-	require.ErrorContains(t, f.setState(1, stateRemoved, false), "still holds data")
-	require.ErrorContains(t, f.setState(3, stateDraining, false), "add a node first")
+	require.ErrorContains(t, f.setState(1, controlpb.NodeState_NODE_STATE_REMOVED, false), "still holds data")
+	require.ErrorContains(t, f.setState(3, controlpb.NodeState_NODE_STATE_DRAINING, false), "add a node first")
 	f.runTicks(3 * time.Second)
 	require.Equal(t, []uint32{2, 3, 4}, f.listNodeIDs((*controlpb.StorageNode).HasWeight))
-	require.NoError(t, f.setState(1, stateRemoved, false))
+	require.NoError(t, f.setState(1, controlpb.NodeState_NODE_STATE_REMOVED, false))
 }
 
 func TestNodeWithAnUnusableDiskIsDrainedOnlyAfterAnAudit(t *testing.T) {
@@ -31,10 +31,10 @@ func TestNodeWithAnUnusableDiskIsDrainedOnlyAfterAnAudit(t *testing.T) {
 			report.Disks = []*controlpb.DiskReport{{}, {Fault: "it is not mounted"}}
 		}
 	}
-	require.NoError(t, f.setState(1, stateDraining, false))
+	require.NoError(t, f.setState(1, controlpb.NodeState_NODE_STATE_DRAINING, false))
 	f.runTicks(3 * time.Second)
-	require.ErrorContains(t, f.setState(1, stateRemoved, false), "still holds data")
+	require.ErrorContains(t, f.setState(1, controlpb.NodeState_NODE_STATE_REMOVED, false), "still holds data")
 	missingBlockCount = 0
 	f.runTicks(3 * time.Second)
-	require.NoError(t, f.setState(1, stateRemoved, false))
+	require.NoError(t, f.setState(1, controlpb.NodeState_NODE_STATE_REMOVED, false))
 }

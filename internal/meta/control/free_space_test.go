@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/space"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -32,16 +34,16 @@ func TestFreeSpaceNeedsThreeFailureDomains(t *testing.T) {
 		400: newSpaceHealth("aaaa", 300, 300, 300, 300),
 		0:   newSpaceHealth("ab", 300, 300),
 	} {
-		freeBytes, _ := getFreeSpace(current)
+		freeBytes, _ := space.GetFreeBytes(current)
 		require.Equal(t, expected, freeBytes)
 	}
 }
 
 func TestFullMarkHasHysteresisAndSurvivesElection(t *testing.T) {
-	editor := newMapEditor(&controlpb.ClusterMap{ClusterFormat: uint32(version.Format2)})
+	editor := membership.NewEditor(&controlpb.ClusterMap{ClusterFormat: uint32(version.Format2)})
 	isFullAfter := func(current nodehealth.Snapshot) bool {
-		editor.updateFullness(current, slog.New(slog.DiscardHandler))
-		return editor.next.IsFull
+		updateFullness(editor, current, slog.New(slog.DiscardHandler))
+		return editor.Next.IsFull
 	}
 	unreported := newSpaceHealth("abc", 0, 9000, 9000)
 	unreported.Storage[0].Report = nil
@@ -56,7 +58,7 @@ func TestFullMarkHasHysteresisAndSurvivesElection(t *testing.T) {
 
 func TestWritesAreRefusedWhileAShardHasNoMajorityWithSpace(t *testing.T) {
 	layout := controlpb.NewMetadataLayout([]string{"a:1", "b:1", "c:1"}, 1, 3)
-	editor := newMapEditor(&controlpb.ClusterMap{ClusterFormat: uint32(version.Format2), Metadata: layout})
+	editor := membership.NewEditor(&controlpb.ClusterMap{ClusterFormat: uint32(version.Format2), Metadata: layout})
 	l := &leader{nodes: nodehealth.NewTracker(time.Minute)}
 	for _, fullCount := range []int{0, 1, 2, 3, 1} {
 		for index, node := range layout.Nodes {
@@ -64,6 +66,6 @@ func TestWritesAreRefusedWhileAShardHasNoMajorityWithSpace(t *testing.T) {
 			l.nodes.RecordMetadata(node.Id, &controlpb.MetadataHeartbeatRequest{Disk: disk}, 0)
 		}
 		l.updateMetadataFullness(editor)
-		require.Equal(t, fullCount >= 2, editor.next.CopyHeader().RefusesWrites(), "%d full disks", fullCount)
+		require.Equal(t, fullCount >= 2, editor.Next.CopyHeader().RefusesWrites(), "%d full disks", fullCount)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 )
 
 // reclaimTimeout is how long a cycle waits for a shard to reclaim, before the other shards' garbage is swept.
@@ -15,13 +17,13 @@ const reclaimTimeout = 10 * time.Second
 var backlogGauge = prometheus.NewDesc(metricPrefix+"gc_backlog_seconds",
 	"Longest time for which a shard has been reclaiming without catching up, or 0.", nil, nil)
 
-func (l *leader) checkReclaimBacklog(problems *problemList) {
+func (l *leader) checkReclaimBacklog(problems *problem.List) {
 	var shards []string
 	starts := l.shards.GetBacklogStarts()
 	for _, shard := range slices.Sorted(maps.Keys(starts)) {
 		shards = append(shards, fmt.Sprintf("%d (for %s)", shard, time.Since(starts[shard]).Round(time.Second)))
 	}
-	reportNames(problems.addWarning, "garbage collection has a backlog on shards", shards,
+	problem.ReportNames(problems.AddWarning, "garbage collection has a backlog on shards", shards,
 		"their deleted files free space late; check the load of the metadata nodes if this persists")
 }
 

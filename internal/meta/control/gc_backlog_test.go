@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -24,7 +25,7 @@ func TestStatusNamesShardWithReclaimBacklog(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(5 * time.Second)
 
-		var problems problemList
+		var problems problem.List
 		l.checkReclaimBacklog(&problems)
 		require.Len(t, problems, 1)
 		require.Equal(t, "garbage collection has a backlog on shards: 3 (for 15s)", problems[0].Description)

@@ -13,9 +13,11 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/quota"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/session"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/space"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -53,7 +55,7 @@ type leader struct {
 	joinMu sync.RWMutex
 	// links outlives the term.
 	links *nodehealth.LinkMonitor
-	load  leaderLoad
+	load  membership.LeaderLoad
 
 	// confirmation outlives the term.
 	confirmation *Confirmation
@@ -67,7 +69,9 @@ type leader struct {
 	gcRequests   chan time.Duration
 	// gcFailure describes why the last GC cycle failed, or is nil.
 	gcFailure atomic.Pointer[string]
-	history   historyTrimmer
+	history   space.Trimmer
+	// histories is the state after the last cycle, for the status.
+	histories atomic.Pointer[[]*gc.History]
 }
 
 // Lead implements multiraft.Leader.

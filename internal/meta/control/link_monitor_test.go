@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -36,7 +38,7 @@ type linkFixture struct {
 }
 
 func newLinkFixture(nodeCount int) *linkFixture {
-	layout := newLayout(nodeCount, 0)
+	layout := controlpb.NewMetadataLayout(make([]string, nodeCount), 4*nodeCount, 3)
 	for _, node := range layout.Nodes {
 		node.Name = fmt.Sprint("meta", node.Id)
 	}
@@ -76,9 +78,9 @@ func (f *linkFixture) runTicks(duration time.Duration, scenario linkScenario) (i
 			f.sendReport(firstClient+index, scenario)
 		}
 		f.links.Update(f.current, 1, nil)
-		editor := newMapEditor(f.current)
-		if f.reconcileMetadataImpairments(editor); editor.isChanged {
-			f.current = editor.next
+		editor := membership.NewEditor(f.current)
+		if f.reconcileMetadataImpairments(editor); editor.IsChanged {
+			f.current = editor.Next
 		}
 	}
 	for _, node := range f.current.Metadata.Nodes {
@@ -90,9 +92,9 @@ func (f *linkFixture) runTicks(duration time.Duration, scenario linkScenario) (i
 }
 
 func (f *linkFixture) formatProblems() (text string) {
-	var problems problemList
+	var problems problem.List
 	current := nodehealth.Snapshot{ClusterMap: f.current, IsMetadataUp: make([]bool, len(f.current.Metadata.Nodes))}
-	problems.checkLinks(current, f.links.GetDiagnosis())
+	problems.CheckLinks(current, f.links.GetDiagnosis())
 	for _, problem := range problems {
 		text += problem.Description + "\n"
 	}

@@ -8,15 +8,16 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 )
 
-func (l *leader) checkMetadataDisks(p *problemList, current nodehealth.Snapshot) {
+func (l *leader) checkMetadataDisks(p *problem.List, current nodehealth.Snapshot) {
 	l.checkReplicaWaits(p, current)
 	var stalled, full, low, damaged, unrecorded []string
 	for _, node := range current.ClusterMap.GetMetadata().GetNodes() {
 		heartbeat, isRecent := l.nodes.GetMetadataReport(node.Id, l.getElapsed())
 		disk := heartbeat.GetDisk()
-		if disk == nil || !isRecent || node.State == stateRemoved {
+		if disk == nil || !isRecent || node.IsRemoved() {
 			continue
 		}
 		switch space := fmt.Sprintf("%s (%s available)", node.Name, humanize.IBytes(disk.AvailableBytes)); {
@@ -35,16 +36,18 @@ func (l *leader) checkMetadataDisks(p *problemList, current nodehealth.Snapshot)
 		}
 	}
 	const spaceAction = "enlarge their disks, or delete files in Vulcan and run 'vulcan gc run'"
-	reportNames(p.addError, "the disks of metadata nodes do not complete writes", stalled,
+	problem.ReportNames(p.AddError, "the disks of metadata nodes do not complete writes", stalled,
 		"read their logs, and check their disks")
-	reportNames(p.addError, "metadata disks are full, and shards without a majority of other disks give ENOSPC", full,
-		spaceAction)
-	reportNames(p.addWarning, "metadata disks are almost full", low, spaceAction)
+	problem.ReportNames(p.AddError,
+		"metadata disks are full, and shards without a majority of other disks give ENOSPC", full, spaceAction)
+	problem.ReportNames(p.AddWarning, "metadata disks are almost full", low, spaceAction)
 	damageAction := "keep these directories, which may hold the last copy, until all metadata groups are rebuilt"
 	if current.IsMetadataReady() && !slices.Contains(current.HasRejoiningMember, true) {
 		damageAction = "check their disks; the nodes are rebuilt and no longer need these directories"
 	}
-	reportNames(p.addWarning, "metadata nodes found damaged files and renamed their directories", damaged, damageAction)
-	reportNames(p.addWarning, "metadata nodes cannot write the files that reveal a lost or old disk", unrecorded,
+	problem.ReportNames(p.AddWarning,
+		"metadata nodes found damaged files and renamed their directories", damaged, damageAction)
+	problem.ReportNames(p.AddWarning,
+		"metadata nodes cannot write the files that reveal a lost or old disk", unrecorded,
 		"make the directory of their credentials_file writable")
 }

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -23,7 +25,7 @@ func TestStatusNamesMetadataDiskFaultsAndProtectsTheLastCopy(t *testing.T) {
 		l.nodes.RecordMetadata(node.Id, &controlpb.MetadataHeartbeatRequest{Disk: disk}, 0)
 	}
 	leaderless := l.nodes.GetHealth(clusterMap, 0)
-	var problems problemList
+	var problems problem.List
 	l.checkMetadataDisks(&problems, leaderless)
 	require.Len(t, problems, 4)
 	for index, problem := range problems {
@@ -32,7 +34,7 @@ func TestStatusNamesMetadataDiskFaultsAndProtectsTheLastCopy(t *testing.T) {
 	}
 	require.Contains(t, problems[3].Action, "keep these directories")
 
-	editor := newMapEditor(clusterMap)
-	removal := &controlpb.SetNodeStateRequest{Name: "meta0", State: stateRemoved, Force: true}
-	require.ErrorContains(t, editor.setMetadataState(editor.next.Metadata.Nodes[0], removal, leaderless), "last copy")
+	editor := membership.NewEditor(clusterMap)
+	removal := &controlpb.SetNodeStateRequest{Name: "meta0", State: controlpb.NodeState_NODE_STATE_REMOVED, Force: true}
+	require.ErrorContains(t, editor.SetMetadataState(editor.Next.Metadata.Nodes[0], removal, leaderless), "last copy")
 }

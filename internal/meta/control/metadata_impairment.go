@@ -3,14 +3,15 @@ package control
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
@@ -55,7 +56,7 @@ func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
 	linkprobe.RunOnMetadataNode(ctx, s.options.Client, func() *controlpb.ReportLinksRequest {
 		cutClients := s.links.GetDiagnosis().CutClients
 		return &controlpb.ReportLinksRequest{
-			CutClients: cutClients[:min(len(cutClients), maxListedNames)],
+			CutClients: cutClients[:min(len(cutClients), problem.MaxListedNames)],
 			NodeId:     uint32(host.GetNodeID()), DiskLatencyNanoseconds: int64(host.GetMinAppendLatency()),
 			CallsPerSecond: callMeter.measureRate(server.GetLimitedCallCount(), time.Now()),
 		}
@@ -94,57 +95,22 @@ func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
 }
 
 // reconcileMetadataImpairments copies this node's diagnosis into the map. A changed reason costs no map version.
-func (l *leader) reconcileMetadataImpairments(editor *mapEditor) {
+func (l *leader) reconcileMetadataImpairments(editor *membership.Editor) {
 	diagnosis := l.links.GetDiagnosis()
 	if diagnosis.Impairments == nil {
 		return
 	}
-	for _, node := range editor.next.Metadata.Nodes {
+	for _, node := range editor.Next.Metadata.Nodes {
 		reason := diagnosis.Impairments[node.Id].Reason
 		if (reason == "") == (node.Impairment == "") {
 			continue
 		}
-		if editor.editMetadata().FindNode(node.Id).Impairment = reason; reason == "" {
+		if editor.EditMetadata().FindNode(node.Id).Impairment = reason; reason == "" {
 			l.logger.Info("metadata node is no longer impaired", "name", node.Name)
 		} else {
 			l.logger.Warn("metadata node is impaired; its leaderships move", "name", node.Name, "reason", reason)
 		}
 	}
-}
-
-// checkLinks marks the impaired nodes that run as up in current: one may lack only its link to this leader.
-func (p *problemList) checkLinks(current nodehealth.Snapshot, diagnosis nodehealth.LinkDiagnosis) {
-	var faulty, distant, recovering []string
-	for index, node := range current.ClusterMap.GetMetadata().GetNodes() {
-		fault, isImpaired := diagnosis.Impairments[node.Id]
-		if !isImpaired || !current.IsMetadataUp[index] && !slices.Contains(diagnosis.RunningIDs, node.Id) {
-			continue
-		}
-		current.IsMetadataUp[index] = true
-		switch label := node.Name + " (" + fault.Reason + ")"; {
-		case slices.Contains(diagnosis.RecoveringIDs, node.Id):
-			recovering = append(recovering, label)
-		case fault.MayBeDistance:
-			distant = append(distant, label)
-		default:
-			faulty = append(faulty, label)
-		}
-	}
-	const action = "keep them running, since they still vote; check their links, MTU, firewalls and disks"
-	reportNames(p.addError, "metadata nodes are impaired, and others lead their groups", faulty, action)
-	reportNames(p.addWarning, "metadata nodes are distant or impaired, and others lead their groups", distant, action)
-	reportNames(p.addWarning, "metadata nodes were impaired recently", recovering,
-		"wait; their leaderships return by themselves")
-	reportNames(p.addWarning, "metadata nodes lose packets under a high load", diagnosis.LossyBusyNodes,
-		"check their load and links")
-	cutClients := slices.Concat(diagnosis.CutClients, diagnosis.RelayedCutClients)
-	slices.Sort(cutClients)
-	reportNames(p.addError, "links from clients to metadata nodes fail", slices.Compact(cutClients),
-		"check the links, MTU and firewalls between them")
-	reportNames(p.addWarning, "links from clients are slow or lose packets", diagnosis.SlowClients,
-		"check the load, links, MTU and firewalls of those machines")
-	reportNames(p.addWarning, "storage nodes cannot be reached from clients", diagnosis.FailedStorageLinks,
-		"check the links, MTU and firewalls between them")
 }
 
 // rateMeter converts the readings of a counter into rates.

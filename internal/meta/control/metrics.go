@@ -131,3 +131,21 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 		}
 	}
 }
+
+func countNeededNodes(status *controlpb.Status) (count uint64) {
+	for _, node := range status.StorageNodes {
+		if !node.IsUp && !node.IsDrained {
+			count++
+		}
+	}
+	return count
+}
+
+func countUnavailableBlocks(status *controlpb.Status) (count uint64) {
+	for _, node := range status.StorageNodes {
+		if node.IsUp {
+			count += node.Report.GetUnavailableBlockCount()
+		}
+	}
+	return count
+}

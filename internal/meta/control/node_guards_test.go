@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -28,8 +29,8 @@ func TestForcedRemovalLeavesThreeRunningMetadataNodes(t *testing.T) {
 	current := nodehealth.Snapshot{
 		ClusterMap: clusterMap, IsMetadataUp: []bool{true, true, false}, Groups: []*controlpb.GroupReport{{}, {}},
 	}
-	editor := newMapEditor(clusterMap)
-	removal := &controlpb.SetNodeStateRequest{State: stateRemoved, Force: true}
-	require.ErrorContains(t, editor.setMetadataState(editor.next.Metadata.Nodes[0], removal, current), "at least 3")
-	require.NoError(t, editor.setMetadataState(editor.next.Metadata.Nodes[2], removal, current), "a dead node")
+	editor := membership.NewEditor(clusterMap)
+	removal := &controlpb.SetNodeStateRequest{State: controlpb.NodeState_NODE_STATE_REMOVED, Force: true}
+	require.ErrorContains(t, editor.SetMetadataState(editor.Next.Metadata.Nodes[0], removal, current), "at least 3")
+	require.NoError(t, editor.SetMetadataState(editor.Next.Metadata.Nodes[2], removal, current), "a dead node")
 }

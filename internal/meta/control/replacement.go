@@ -58,7 +58,7 @@ func (l *leader) compareIncarnations() {
 	var silentNodes []*controlpb.StorageNode
 	for _, storage := range current.Storage {
 		switch {
-		case storage.Node.State == stateRemoved:
+		case storage.Node.IsRemoved():
 		case storage.HasHeartbeat:
 			confirmingCount++
 		default:

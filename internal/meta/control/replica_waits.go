@@ -7,32 +7,34 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-func (l *leader) checkReplicaWaits(p *problemList, current nodehealth.Snapshot) {
+func (l *leader) checkReplicaWaits(p *problem.List, current nodehealth.Snapshot) {
 	if groups := l.listUnrecoveredGroups(current); len(groups) > 0 {
-		p.addError(fmt.Sprintf("groups %v have not recovered from the declared loss of a disk", groups),
+		p.AddError(fmt.Sprintf("groups %v have not recovered from the declared loss of a disk", groups),
 			"wait; the recovery needs a leader in every group")
 	}
 	var conflicting []string
 	for _, node := range current.ClusterMap.GetMetadata().GetNodes() {
 		heartbeat, isRecent := l.nodes.GetMetadataReport(node.Id, l.getElapsed())
-		if !isRecent || node.State == stateRemoved {
+		if !isRecent || node.IsRemoved() {
 			continue
 		}
 		if wait := heartbeat.GetDisk().GetReplicaWait(); wait != "" {
-			p.addError(wait, controlclient.ReplicaWaitAction)
+			p.AddError(wait, controlclient.ReplicaWaitAction)
 		}
 		if groups := heartbeat.GetDisk().GetConflictingGroupIds(); len(groups) > 0 {
 			conflicting = append(conflicting, fmt.Sprintf("%s (groups %v)", node.Name, groups))
 		}
 	}
-	reportNames(p.addError, "a metadata disk was rolled back, and only these nodes hold the commits that it lost",
+	problem.ReportNames(p.AddError,
+		"a metadata disk was rolled back, and only these nodes hold the commits that it lost",
 		conflicting, "stop them, move their raft directories aside and start them, to continue without those "+
 			"commits; or do that to the groups' other nodes and run 'vulcan node declare-lost', to return to them")
 	if reason, isLasting := l.findMissingWitnesses(current.ClusterMap); isLasting {
-		p.addWarning("GC waits for "+reason,
+		p.AddWarning("GC waits for "+reason,
 			"start the awaited nodes; their removal from the cluster also ends the wait")
 	}
 }
@@ -43,7 +45,7 @@ func (l *leader) findMissingWitnesses(clusterMap *controlpb.ClusterMap) (reason 
 	for _, node := range clusterMap.GetMetadata().GetNodes() {
 		heartbeat, mayRun := l.nodes.GetMetadataReport(node.Id, l.getElapsed())
 		switch disk := heartbeat.GetDisk(); {
-		case !mayRun || node.State == stateRemoved:
+		case !mayRun || node.IsRemoved():
 		case len(disk.GetConflictingGroupIds()) > 0:
 			return "the resolution of the conflicting commits on " + node.Name, false
 		case len(disk.GetWitnessAddresses()) > 0:

@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -22,7 +23,7 @@ const revocationSaveTimeout = 2 * time.Second
 func (l *leader) revokeName(
 	ctx context.Context, request *controlpb.RevokeNameRequest,
 ) (*controlpb.RevokeNameResponse, error) {
-	if err := checkLength("name", request.Name); err != nil {
+	if err := controlpb.CheckLength("name", request.Name); err != nil {
 		return nil, err
 	}
 	if request.Name == "" || strings.ContainsFunc(request.Name, unicode.IsSpace) {
@@ -59,9 +60,9 @@ func (l *leader) revokeNames(ctx context.Context, names []string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	return l.editMap(ctx, func(editor *mapEditor) error {
-		if merged := mergeNames(editor.next.RevokedNames, names); len(merged) > len(editor.next.RevokedNames) {
-			editor.next.RevokedNames, editor.isChanged = merged, true
+	return l.editMap(ctx, func(editor *membership.Editor) error {
+		if merged := mergeNames(editor.Next.RevokedNames, names); len(merged) > len(editor.Next.RevokedNames) {
+			editor.Next.RevokedNames, editor.IsChanged = merged, true
 		}
 		return nil
 	})
@@ -107,7 +108,7 @@ func (l *leader) listUnregisteredNodes() (names []string) {
 	restoredVersion := l.state.adoptionEpoch
 	l.state.mu.RUnlock()
 	for _, node := range l.getMap().GetStorageNodes() {
-		if node.State != stateRemoved && node.RegisteredVersion < restoredVersion {
+		if !node.IsRemoved() && node.RegisteredVersion < restoredVersion {
 			names = append(names, node.Name)
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -67,6 +68,12 @@ func (p Policy) applyDefaults() Policy {
 		DomainOutTimeout: cmp.Or(p.DomainOutTimeout, 10*outTimeout),
 		GCInterval:       cmp.Or(p.GCInterval, 30*time.Second),
 		Retention:        max(cmp.Or(p.Retention, 24*time.Hour), 0),
+	}
+}
+
+func (p Policy) getStorageTimeouts() membership.Timeouts {
+	return membership.Timeouts{
+		DownTimeout: p.DownTimeout, OutTimeout: p.OutTimeout, DomainOutTimeout: p.DomainOutTimeout,
 	}
 }
 

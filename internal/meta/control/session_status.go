@@ -5,15 +5,16 @@ import (
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 )
 
 // checkRenewals names the clients that are cut off or congested, and so cannot report their links.
-func (l *leader) checkRenewals(p *problemList) {
+func (l *leader) checkRenewals(p *problem.List) {
 	timeout := l.policy.SessionTimeout
 	overdue, late := l.sessions.ListUnresponsive(l.getElapsed(), timeout, getRenewalWait(timeout))
-	reportNames(p.addWarning, "clients have stopped renewing their sessions", l.listSessionNames(overdue),
+	problem.ReportNames(p.AddWarning, "clients have stopped renewing their sessions", l.listSessionNames(overdue),
 		"check those machines and their links; the sessions and their locks expire by themselves")
-	reportNames(p.addWarning, "clients respond far more slowly than the others", l.listSessionNames(late),
+	problem.ReportNames(p.AddWarning, "clients respond far more slowly than the others", l.listSessionNames(late),
 		"check the load of those machines and the bandwidth of their links")
 }
 

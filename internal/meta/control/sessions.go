@@ -14,20 +14,12 @@ import (
 )
 
 const (
-	maxNameBytes = 255
 	// sessionEndInterval batches the ends of short-lived sessions, each round of
 	// which costs a log entry on every shard.
 	sessionEndInterval = 100 * time.Millisecond
 	// maxSessionsPerRound bounds the work of one such log entry.
 	maxSessionsPerRound = 512
 )
-
-func checkLength(parameter, value string) error {
-	if len(value) > maxNameBytes {
-		return fserr.New(fserr.Invalid, "%s has %d bytes, expected at most %d", parameter, len(value), maxNameBytes)
-	}
-	return nil
-}
 
 // checkClientFormat refuses a client older than release 0.5.0, whose first published build has Format3.
 // The kind Conflict makes a running client stop.
@@ -48,7 +40,7 @@ func (l *leader) openSession(
 	if err := checkClientFormat(request.NewestFormat); err != nil {
 		return nil, err
 	}
-	if err := checkLength("session name", request.Name); err != nil {
+	if err := controlpb.CheckLength("session name", request.Name); err != nil {
 		return nil, err
 	}
 	if err := l.checkNotReplaced(); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -46,8 +47,9 @@ func (f *mapFixture) listNodeIDs(isSelected func(*controlpb.StorageNode) bool) (
 }
 
 func (f *mapFixture) formatStorageProblems() (text string) {
-	var problems problemList
-	f.leader.checkStorage(&problems, f.leader.nodes.GetHealth(f.current, f.leader.getElapsed()))
+	var problems problem.List
+	problems.CheckStorage(f.leader.nodes.GetHealth(f.current, f.leader.getElapsed()),
+		f.leader.storageFaults.Load(), f.leader.policy.getStorageTimeouts())
 	for _, problem := range problems {
 		text += problem.Description + " -> " + problem.Action + "\n"
 	}
@@ -276,15 +278,15 @@ func TestNodeThatIsOutIsRemovedOnlyAfterACompleteAudit(t *testing.T) {
 			f := newRackFixture(t, 4)
 			f.editReport = editReport
 			f.runTicks(70*time.Second, 1, 2, 3)
-			require.NoError(t, f.setState(1, stateDraining, false))
-			require.ErrorContains(t, f.setState(1, stateRemoved, false), "last copy")
+			require.NoError(t, f.setState(1, controlpb.NodeState_NODE_STATE_DRAINING, false))
+			require.ErrorContains(t, f.setState(1, controlpb.NodeState_NODE_STATE_REMOVED, false), "last copy")
 			require.Contains(t, f.formatStorageProblems(), "keep their disks")
 			require.NotContains(t, f.formatStorageProblems(), "node remove")
 
 			f.editReport = nil
 			f.runTicks(time.Second, 1, 2, 3)
 			require.Contains(t, f.formatStorageProblems(), "node remove")
-			require.NoError(t, f.setState(1, stateRemoved, false))
+			require.NoError(t, f.setState(1, controlpb.NodeState_NODE_STATE_REMOVED, false))
 		})
 	}
 }
@@ -292,10 +294,10 @@ func TestNodeThatIsOutIsRemovedOnlyAfterACompleteAudit(t *testing.T) {
 func TestDrainingNodeThatReturnsHandsOverItsBlocksBeforeRemoval(t *testing.T) {
 	f := newRackFixture(t, 4)
 	f.runTicks(70*time.Second, 1)
-	require.NoError(t, f.setState(1, stateDraining, false))
+	require.NoError(t, f.setState(1, controlpb.NodeState_NODE_STATE_DRAINING, false))
 	f.editReport = func(_ uint32, report *controlpb.StorageReport) { report.CleanVersion = 0 }
 	f.runTicks(2 * time.Second)
-	require.ErrorContains(t, f.setState(1, stateRemoved, false), "still holds data")
+	require.ErrorContains(t, f.setState(1, controlpb.NodeState_NODE_STATE_REMOVED, false), "still holds data")
 }
 
 func TestOnlyAReplacementDiskTakesOverAName(t *testing.T) {

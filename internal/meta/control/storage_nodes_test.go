@@ -11,6 +11,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -40,30 +41,30 @@ func newMapFixture(t *testing.T, storageCount int) *mapFixture {
 }
 
 // editMap passes the edit through a delta, as the log does.
-func (f *mapFixture) editMap(apply func(*mapEditor) error) error {
+func (f *mapFixture) editMap(apply func(*membership.Editor) error) error {
 	original := f.current.CloneVT()
-	editor := newMapEditor(f.current)
+	editor := membership.NewEditor(f.current)
 	result := apply(editor)
 	require.True(f.t, original.EqualVT(f.current), "the edit modified a published map")
-	if editor.isChanged {
+	if editor.IsChanged {
 		var err error
-		f.current, err = f.current.ApplyDelta(editor.next.GetDelta(f.current.Version))
+		f.current, err = f.current.ApplyDelta(editor.Next.GetDelta(f.current.Version))
 		require.NoError(f.t, err)
 	}
 	return result
 }
 
 func (f *mapFixture) register(request *controlpb.RegisterStorageRequest) error {
-	return f.editMap(func(editor *mapEditor) error {
-		_, err := editor.registerStorage(request, false)
+	return f.editMap(func(editor *membership.Editor) error {
+		_, err := editor.RegisterStorage(request, false)
 		return err
 	})
 }
 
 func (f *mapFixture) setState(id int, state controlpb.NodeState, force bool) error {
-	return f.editMap(func(editor *mapEditor) error {
-		current := f.leader.nodes.GetHealth(editor.next, f.leader.getElapsed())
-		return editor.setStorageState(current.Storage[id-1], &controlpb.SetNodeStateRequest{State: state, Force: force})
+	return f.editMap(func(editor *membership.Editor) error {
+		current := f.leader.nodes.GetHealth(editor.Next, f.leader.getElapsed())
+		return editor.SetStorageState(current.Storage[id-1], &controlpb.SetNodeStateRequest{State: state, Force: force})
 	})
 }
 
@@ -147,12 +148,12 @@ func TestDiskOfAnotherClusterIsRefused(t *testing.T) {
 
 func TestNodeIsRemovedOnlyOnceDrained(t *testing.T) {
 	fixture := newMapFixture(t, 4)
-	require.ErrorContains(t, fixture.setState(1, stateRemoved, false), "still holds data")
-	require.NoError(t, fixture.setState(1, stateDraining, false))
-	require.ErrorContains(t, fixture.setState(2, stateDraining, false), "would leave 2")
-	require.ErrorContains(t, fixture.setState(1, stateRemoved, false), "still holds data")
+	require.ErrorContains(t, fixture.setState(1, controlpb.NodeState_NODE_STATE_REMOVED, false), "still holds data")
+	require.NoError(t, fixture.setState(1, controlpb.NodeState_NODE_STATE_DRAINING, false))
+	require.ErrorContains(t, fixture.setState(2, controlpb.NodeState_NODE_STATE_DRAINING, false), "would leave 2")
+	require.ErrorContains(t, fixture.setState(1, controlpb.NodeState_NODE_STATE_REMOVED, false), "still holds data")
 	fixture.advanceTime(time.Second)
-	require.NoError(t, fixture.setState(1, stateRemoved, false))
+	require.NoError(t, fixture.setState(1, controlpb.NodeState_NODE_STATE_REMOVED, false))
 
 	require.ErrorContains(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "storage1", ClusterId: "test"}),
 		"was removed")
@@ -163,8 +164,8 @@ func TestNodeIsRemovedOnlyOnceDrained(t *testing.T) {
 func TestB3BalancedWeightsKeepOldHoldersAndSurviveAFailure(t *testing.T) {
 	f := newMapFixture(t, 100)
 	original := placementtest.NewMap(t, f.current)
-	require.NoError(t, f.editMap(func(editor *mapEditor) error {
-		editor.setBalancedWeights(original.BalanceWeights(t.Context()))
+	require.NoError(t, f.editMap(func(editor *membership.Editor) error {
+		editor.SetBalancedWeights(original.BalanceWeights(t.Context()))
 		return nil
 	}))
 	balanced := placementtest.NewMap(t, f.current)

@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/quota"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/space"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -52,11 +53,11 @@ func (l *leader) sumUsage(current nodehealth.Snapshot) *controlpb.Usage {
 			usage.UsedBytes += storage.Report.GetUsedBytes() / placement.CopyCount
 		}
 	}
-	freeBytes, reserveBytes := getFreeSpace(current)
+	freeBytes, reserveBytes := space.GetFreeBytes(current)
 	if !l.getMap().RefusesWrites() {
 		usage.AvailableBytes = freeBytes - min(freeBytes, reserveBytes)
 	}
-	usage.CapacityBytes = sumStorableBytes(current, func(storage nodehealth.StorageNode) uint64 {
+	usage.CapacityBytes = space.SumStorableBytes(current, func(storage nodehealth.StorageNode) uint64 {
 		return storage.Node.CapacityBytes
 	})
 

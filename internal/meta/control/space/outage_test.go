@@ -1,4 +1,4 @@
-package control
+package space
 
 import (
 	"testing"
@@ -13,11 +13,11 @@ func TestFreeSpaceOfADownNodeDoesNotKeepAFullClusterFromTrimming(t *testing.T) {
 	current := makeSpaceHealth(990, 10, 10, 10, 1000)
 	current.Storage[3].IsUp, current.Storage[3].Report.UsedBytes = false, 0
 	current.ClusterMap = &controlpb.ClusterMap{IsFull: true}
-	var trimmer historyTrimmer
-	excessBytes, _ := trimmer.planTrim(current, 0)
+	var trimmer Trimmer
+	excessBytes, _ := trimmer.PlanTrim(current, 0)
 	require.EqualValues(t, 140, excessBytes)
 	trimmer.reclaimableBytes.Store(900)
-	require.True(t, trimmer.canEndFullness(current))
+	require.True(t, trimmer.CanEndFullness(current))
 }
 
 func TestFullRunningNodesTrimWhileDownNodesPreventTheFullMark(t *testing.T) {
@@ -25,8 +25,8 @@ func TestFullRunningNodesTrimWhileDownNodesPreventTheFullMark(t *testing.T) {
 	for index := 3; index < 6; index++ {
 		current.Storage[index].IsUp, current.Storage[index].Report.UsedBytes = false, 0
 	}
-	var trimmer historyTrimmer
-	excessBytes, _ := trimmer.planTrim(current, 0)
+	var trimmer Trimmer
+	excessBytes, _ := trimmer.PlanTrim(current, 0)
 	require.EqualValues(t, 140, excessBytes)
 }
 
@@ -40,7 +40,7 @@ func TestFullNodeThatRunsAloneCostsNoHistory(t *testing.T) {
 				stopped.Report = nil
 			}
 		}
-		excessBytes, _ := new(historyTrimmer).planTrim(current, time.Hour)
+		excessBytes, _ := new(Trimmer).PlanTrim(current, time.Hour)
 		require.Zero(t, excessBytes)
 	}
 }

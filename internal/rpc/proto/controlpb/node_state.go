@@ -17,3 +17,9 @@ func (x *StorageNode) HasWeight() bool {
 func (x *StorageNode) IsExpected() bool {
 	return x.State != NodeState_NODE_STATE_REMOVED && !x.Out
 }
+
+// IsRemoved reports whether an administrator has removed the node.
+func (x *StorageNode) IsRemoved() bool { return x.GetState() == NodeState_NODE_STATE_REMOVED }
+
+// IsRemoved reports whether an administrator has removed the node.
+func (x *MetadataNode) IsRemoved() bool { return x.GetState() == NodeState_NODE_STATE_REMOVED }

@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"math"
@@ -24,9 +24,9 @@ const (
 	minLeaderResidence = time.Minute
 )
 
-// leaderLoad tracks the request rates of the shards, for one term of the control leader.
+// LeaderLoad tracks the request rates of the shards, for one term of the control leader.
 // Only map edits access it. The zero value is an idle cluster.
-type leaderLoad struct {
+type LeaderLoad struct {
 	now    time.Duration
 	groups map[int]*groupLoad
 	// overloadTimes has the start of each node's present overload.
@@ -42,7 +42,8 @@ type groupLoad struct {
 	pinnedUntil time.Duration
 }
 
-func (l *leaderLoad) recordReports(reports []*controlpb.GroupReport, now time.Duration) {
+// RecordReports updates the rates from reports, which is indexed by group id.
+func (l *LeaderLoad) RecordReports(reports []*controlpb.GroupReport, now time.Duration) {
 	if l.now = now; l.groups == nil {
 		l.groups = make(map[int]*groupLoad)
 	}
@@ -65,14 +66,14 @@ func (l *leaderLoad) recordReports(reports []*controlpb.GroupReport, now time.Du
 	}
 }
 
-func (l *leaderLoad) getRate(group int) float64 {
+func (l *LeaderLoad) getRate(group int) float64 {
 	if load := l.groups[group]; load != nil {
 		return load.rate
 	}
 	return 0
 }
 
-func (l *leaderLoad) isPinned(group int) bool {
+func (l *LeaderLoad) isPinned(group int) bool {
 	return l.groups[group] != nil && l.now < l.groups[group].pinnedUntil
 }
 

@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"log/slog"
@@ -10,28 +10,32 @@ import (
 
 // A storage node is down if its heartbeats have stopped or its probes show an
 // impairment. Both lead to the same states, and so to the same repair.
-// reconcileStorage makes the changes that follow from the reports of the storage nodes.
-func (l *leader) reconcileStorage(editor *mapEditor, current nodehealth.Snapshot) {
-	now := l.getElapsed()
-	faults := l.storageFaults.Load().TrackFaults(current.Storage, now)
-	l.storageFaults.Store(faults)
-	editor.advanceCleanVersion(current.Storage)
-	editor.markEvacuatedNodes(current)
+
+// Timeouts are the downtimes after which a storage node changes its state. control.Policy describes them.
+type Timeouts struct{ DownTimeout, OutTimeout, DomainOutTimeout time.Duration }
+
+// ReconcileStorage makes the changes that follow from current and faults at the leader's time now.
+func (e *Editor) ReconcileStorage(
+	current nodehealth.Snapshot, faults nodehealth.FaultRecords,
+	timeouts Timeouts, now time.Duration, logger *slog.Logger,
+) {
+	e.advanceCleanVersion(current.Storage)
+	e.markEvacuatedNodes(current)
 	update := livenessUpdate{
-		mapEditor: editor, policy: l.policy, logger: l.logger, now: now,
-		canTakeOut: canTakeNodesOut(current.Storage), outage: measureOutage(current.Storage),
+		Editor: e, timeouts: timeouts, logger: logger, now: now,
+		canTakeOut: CanTakeNodesOut(current.Storage), outage: measureOutage(current.Storage),
 	}
 	for _, storage := range current.Storage {
 		if storage.Node.State != stateRemoved {
 			update.updateNode(storage, faults[nodehealth.FaultSubject{NodeID: storage.Node.Id}])
 		}
 	}
-	editor.updateDrains()
+	e.updateDrains()
 }
 
-// canTakeNodesOut is false while most nodes are down, which suggests a partition,
+// CanTakeNodesOut is false while most nodes are down, which suggests a partition,
 // or if too few would remain to hold all copies.
-func canTakeNodesOut(storage []nodehealth.StorageNode) bool {
+func CanTakeNodesOut(storage []nodehealth.StorageNode) bool {
 	weightedCount, upCount := 0, 0
 	for _, current := range storage {
 		if current.Node.HasWeight() {
@@ -46,8 +50,8 @@ func canTakeNodesOut(storage []nodehealth.StorageNode) bool {
 
 // livenessUpdate holds what one tick's decisions about all nodes share.
 type livenessUpdate struct {
-	*mapEditor
-	policy     Policy
+	*Editor
+	timeouts   Timeouts
 	logger     *slog.Logger
 	now        time.Duration
 	canTakeOut bool
@@ -69,18 +73,18 @@ func (u livenessUpdate) updateNode(current nodehealth.StorageNode, fault nodehea
 		node.Down && current.IsUp:
 		u.logger.Info("storage node is up", "name", node.Name)
 		u.markUp(u.editStorageNode(node.Id))
-	case !node.Down && current.HeartbeatAge > u.policy.DownTimeout:
+	case !node.Down && current.HeartbeatAge > u.timeouts.DownTimeout:
 		u.logger.Warn("storage node is down", "name", node.Name)
 		u.editStorageNode(node.Id).Down = true
-	case !node.Down || node.Out || downtime <= u.policy.OutTimeout || !u.canTakeOut:
-	case downtime > u.policy.DomainOutTimeout || !u.outage.shouldWaitFor(node):
+	case !node.Down || node.Out || downtime <= u.timeouts.OutTimeout || !u.canTakeOut:
+	case downtime > u.timeouts.DomainOutTimeout || !u.outage.shouldWaitFor(node):
 		u.logger.Warn("storage node is out; its blocks move to other nodes", "name", node.Name)
 		node = u.editStorageNode(node.Id)
 		node.Out, node.IsOutDeferred, node.IsEvacuated = true, false, false
 		u.updateWeight(node)
 	case !node.IsOutDeferred:
 		u.logger.Warn("waiting for a storage node whose blocks would fill the others", "name", node.Name,
-			"timeout", u.policy.DomainOutTimeout.String())
-		u.editStorageNode(node.Id).IsOutDeferred, u.next.RepairVersion = true, u.next.Version
+			"timeout", u.timeouts.DomainOutTimeout.String())
+		u.editStorageNode(node.Id).IsOutDeferred, u.Next.RepairVersion = true, u.Next.Version
 	}
 }

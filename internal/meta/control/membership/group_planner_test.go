@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"fmt"
@@ -30,17 +30,17 @@ func rebalanceFully(t *testing.T, layout *controlpb.MetadataLayout, down ...uint
 		for _, group := range current.ClusterMap.Metadata.Groups {
 			current.Groups = append(current.Groups, &controlpb.GroupReport{IsSettled: true, MemberIds: group.NodeIds})
 		}
-		editor := newMapEditor(current.ClusterMap)
-		if editor.rebalanceGroups(current, new(leaderLoad)); !editor.isChanged {
-			return newGroupPlanner(current.ClusterMap.Metadata, current, new(leaderLoad))
+		editor := NewEditor(current.ClusterMap)
+		if editor.RebalanceGroups(current, new(LeaderLoad)); !editor.IsChanged {
+			return newGroupPlanner(current.ClusterMap.Metadata, current, new(LeaderLoad))
 		}
-		for id, group := range editor.next.Metadata.Groups {
+		for id, group := range editor.Next.Metadata.Groups {
 			added := slices.DeleteFunc(slices.Clone(group.NodeIds), func(node uint32) bool {
 				return slices.Contains(current.Groups[id].MemberIds, node)
 			})
 			require.LessOrEqual(t, len(added), 1, "group %d gains several replicas in one step", id)
 		}
-		current.ClusterMap = editor.next
+		current.ClusterMap = editor.Next
 	}
 	require.FailNow(t, "planning does not terminate")
 	return nil

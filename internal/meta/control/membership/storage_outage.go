@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
@@ -63,7 +63,7 @@ func measureOutage(storage []nodehealth.StorageNode) outage {
 	return result
 }
 
-// shouldWaitFor reports whether a node that is down stays in until Policy.DomainOutTimeout.
+// shouldWaitFor reports whether a node that is down stays in until Timeouts.DomainOutTimeout.
 func (o outage) shouldWaitFor(node *controlpb.StorageNode) bool {
 	cluster, domain := o.cluster, o.domains[nodehealth.GetDomainKey(node)]
 	isDomainDown := domain.downCount > max(domain.upCount, 1)

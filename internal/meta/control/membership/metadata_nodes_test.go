@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"testing"
@@ -9,26 +9,26 @@ import (
 )
 
 func TestMetadataNodeOfALostCommitRegistersAgain(t *testing.T) {
-	editor := &mapEditor{next: &controlpb.ClusterMap{
+	editor := &Editor{Next: &controlpb.ClusterMap{
 		Version: 10, Metadata: controlpb.NewMetadataLayout([]string{"a:1", "b:1", "c:1"}, 4, 3),
 	}}
 	request := &controlpb.MetadataHeartbeatRequest{NodeId: 4, Name: "meta3", Address: "d:1"}
-	node, err := editor.registerMetadata(request, true)
+	node, err := editor.RegisterMetadata(request, true)
 	require.NoError(t, err)
 	require.Equal(t, request.NodeId, node.Id)
 	node.State = stateRemoved
-	_, err = editor.registerMetadata(request, true)
+	_, err = editor.RegisterMetadata(request, true)
 	require.ErrorContains(t, err, "was removed")
 }
 
 func TestNodeRemovedBeforeItsFirstReplicaCannotRejoinElsewhere(t *testing.T) {
-	editor := &mapEditor{next: &controlpb.ClusterMap{
+	editor := &Editor{Next: &controlpb.ClusterMap{
 		Version: 10, Metadata: controlpb.NewMetadataLayout([]string{"a:1", "b:1", "c:1"}, 4, 3),
 	}}
 	request := &controlpb.MetadataHeartbeatRequest{Name: "meta3", Address: "d:1"}
-	node, err := editor.registerMetadata(request, false)
+	node, err := editor.RegisterMetadata(request, false)
 	require.NoError(t, err)
 	node.State, request.RegisteredNodeId, request.Address = stateRemoved, node.Id, "e:1"
-	_, err = editor.registerMetadata(request, false)
+	_, err = editor.RegisterMetadata(request, false)
 	require.ErrorContains(t, err, "was removed")
 }

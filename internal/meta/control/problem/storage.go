@@ -1,4 +1,4 @@
-package control
+package problem
 
 import (
 	"fmt"
@@ -6,23 +6,24 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
-// checkStorage adds the problems of the storage nodes. No action may give up a disk
+// CheckStorage adds the problems of the storage nodes. No action may give up a disk
 // that can hold the last copy of a block.
-func (l *leader) checkStorage(problems *problemList, current nodehealth.Snapshot) {
-	problems.checkFullness(current)
-	problems.checkWritableNodes(current)
-	problems.checkDownNodes(current, l.policy)
-	problems.checkProbes(current, l.storageFaults.Load())
-	problems.checkDataDirectories(current)
-	problems.checkRepair(current)
+func (p *List) CheckStorage(current nodehealth.Snapshot, faults nodehealth.FaultRecords, timeouts membership.Timeouts) {
+	p.checkFullness(current)
+	p.checkWritableNodes(current)
+	p.checkDownNodes(current, timeouts)
+	p.checkProbes(current, faults)
+	p.checkDataDirectories(current)
+	p.checkRepair(current)
 }
 
-func (p *problemList) checkWritableNodes(current nodehealth.Snapshot) {
+func (p *List) checkWritableNodes(current nodehealth.Snapshot) {
 	writableCount, domains := 0, make(map[nodehealth.DomainKey]bool)
 	for _, storage := range current.Storage {
 		if storage.IsUp && storage.Node.HasWeight() {
@@ -31,11 +32,11 @@ func (p *problemList) checkWritableNodes(current nodehealth.Snapshot) {
 		}
 	}
 	if writableCount < placement.CopyCount {
-		p.addError(
+		p.AddError(
 			fmt.Sprintf("%d storage nodes accept writes, but a save needs %d", writableCount, placement.CopyCount),
 			"start or add storage nodes")
 	} else if len(domains) < placement.CopyCount {
-		p.addWarning(
+		p.AddWarning(
 			fmt.Sprintf(
 				"storage nodes are up in only %d of the %d failure domains that the copies of a block should span",
 				len(domains), placement.CopyCount),
@@ -43,7 +44,7 @@ func (p *problemList) checkWritableNodes(current nodehealth.Snapshot) {
 	}
 }
 
-func (p *problemList) checkDownNodes(current nodehealth.Snapshot, policy Policy) {
+func (p *List) checkDownNodes(current nodehealth.Snapshot, timeouts membership.Timeouts) {
 	var down, impaired, deferred, unaudited, evacuated []string
 	for _, storage := range current.Storage {
 		node, label := storage.Node, storage.Node.Name
@@ -51,7 +52,7 @@ func (p *problemList) checkDownNodes(current nodehealth.Snapshot, policy Policy)
 			label += " (" + node.Impairment + ")"
 		}
 		switch {
-		case node.State == stateRemoved:
+		case node.IsRemoved():
 		case node.Out && node.IsEvacuated:
 			evacuated = append(evacuated, label)
 		case node.Out:
@@ -65,29 +66,29 @@ func (p *problemList) checkDownNodes(current nodehealth.Snapshot, policy Policy)
 			down = append(down, label)
 		}
 	}
-	consequence := fmt.Sprintf("; otherwise their blocks are copied to other nodes after %s", policy.OutTimeout)
-	if !canTakeNodesOut(current.Storage) {
+	consequence := fmt.Sprintf("; otherwise their blocks are copied to other nodes after %s", timeouts.OutTimeout)
+	if !membership.CanTakeNodesOut(current.Storage) {
 		consequence = "; too few nodes are up to take over their blocks, so keep their disks"
 	}
-	reportNames(p.addError, "storage nodes are down", down, "restart them"+consequence)
-	reportNames(p.addError, "storage nodes are impaired", impaired,
+	ReportNames(p.AddError, "storage nodes are down", down, "restart them"+consequence)
+	ReportNames(p.AddError, "storage nodes are impaired", impaired,
 		"check their disks, links, MTU and firewalls"+consequence)
-	reportNames(p.addError, "storage nodes are down, and their blocks would fill the others", deferred, fmt.Sprintf(
+	ReportNames(p.AddError, "storage nodes are down, and their blocks would fill the others", deferred, fmt.Sprintf(
 		"restart them, or add storage nodes; "+
 			"until they have been down for %s, only blocks with one copy left are repaired",
-		policy.DomainOutTimeout))
-	addUnaudited := p.addError
+		timeouts.DomainOutTimeout))
+	addUnaudited := p.AddError
 	if current.ClusterMap.GetClusterVersion() < version.Format2 {
-		addUnaudited = p.addWarning // Release 0.3.0 reports no audits, and an error would stop its upgrade.
+		addUnaudited = p.AddWarning // Release 0.3.0 reports no audits, and an error would stop its upgrade.
 	}
-	reportNames(addUnaudited, "storage nodes are out, and may hold the last copy of some blocks", unaudited,
+	ReportNames(addUnaudited, "storage nodes are out, and may hold the last copy of some blocks", unaudited,
 		"keep their disks, and restart them or wait for repair; if this stays, 'vulcan fsck' names the affected files")
-	reportNames(p.addWarning, "storage nodes are down, and other nodes own their blocks", evacuated,
+	ReportNames(p.AddWarning, "storage nodes are down, and other nodes own their blocks", evacuated,
 		"repair and restart them, or run 'vulcan node remove'")
 }
 
 // checkProbes adds the faults that make no node count as down.
-func (p *problemList) checkProbes(current nodehealth.Snapshot, faults nodehealth.FaultRecords) {
+func (p *List) checkProbes(current nodehealth.Snapshot, faults nodehealth.FaultRecords) {
 	var links, slow []string
 	for subject, fault := range faults {
 		switch {
@@ -100,13 +101,13 @@ func (p *problemList) checkProbes(current nodehealth.Snapshot, faults nodehealth
 	}
 	slices.Sort(links)
 	slices.Sort(slow)
-	reportNames(p.addError, "transfers between storage nodes fail", links,
+	ReportNames(p.AddError, "transfers between storage nodes fail", links,
 		"check the links, MTU and firewalls between them")
-	reportNames(p.addWarning, "storage nodes are slow, but stay in use", slow, "check their load, disks and links")
+	ReportNames(p.AddWarning, "storage nodes are slow, but stay in use", slow, "check their load, disks and links")
 }
 
 // checkDataDirectories adds the failed and the slow disks of nodes that have working ones.
-func (p *problemList) checkDataDirectories(current nodehealth.Snapshot) {
+func (p *List) checkDataDirectories(current nodehealth.Snapshot) {
 	var failed, slow []string
 	for _, storage := range current.Storage {
 		slowLimit := nodehealth.ComputeSlowLimit(storage.Report.GetDiskLatencyNanoseconds(), controlpb.MinSlowLatency)
@@ -120,12 +121,12 @@ func (p *problemList) checkDataDirectories(current nodehealth.Snapshot) {
 			}
 		}
 	}
-	reportNames(p.addWarning, "disks are unusable, and repair restores their blocks on other disks", failed,
+	ReportNames(p.AddWarning, "disks are unusable, and repair restores their blocks on other disks", failed,
 		"mount an empty disk at the same path, without a restart; keep the old one until 'vulcan fsck' passes")
-	reportNames(p.addWarning, "disks are far slower than the others of their node", slow, "check or replace them")
+	ReportNames(p.AddWarning, "disks are far slower than the others of their node", slow, "check or replace them")
 }
 
-func (p *problemList) checkRepair(current nodehealth.Snapshot) {
+func (p *List) checkRepair(current nodehealth.Snapshot) {
 	var repairing, faults, full []string
 	var degradedCount, requestedCount, unavailableCount uint64
 	for _, storage := range current.Storage {
@@ -147,39 +148,28 @@ func (p *problemList) checkRepair(current nodehealth.Snapshot) {
 		unavailableCount += storage.Report.GetUnavailableBlockCount()
 	}
 	if unavailableCount > 0 {
-		p.addError(
+		p.AddError(
 			fmt.Sprintf("%d blocks have no copy on any storage node that is up, counted once per owner",
 				unavailableCount),
 			"start the storage nodes that are down or were removed, with their disks; "+
 				"'vulcan fsck' names the affected files; if it names none, only backups hold those blocks")
 	}
-	reportNames(p.addError, "storage nodes report a fault", faults, "read their logs, and check their disks")
-	reportNames(p.addError, "repair is in progress on storage nodes", repairing, "wait")
+	ReportNames(p.AddError, "storage nodes report a fault", faults, "read their logs, and check their disks")
+	ReportNames(p.AddError, "repair is in progress on storage nodes", repairing, "wait")
 	reportCount := func(format string, count uint64) {
 		if count > 0 {
-			p.addError(fmt.Sprintf(format, count), "wait for repair; if the count stays, run 'vulcan fsck'")
+			p.AddError(fmt.Sprintf(format, count), "wait for repair; if the count stays, run 'vulcan fsck'")
 		}
 	}
 	reportCount("storage nodes report %d blocks with a missing or corrupt copy, counted once per holder", degradedCount)
 	reportCount("storage nodes have requested %d blocks that may lack copies or do not arrive", requestedCount)
-	reportNames(p.addWarning, "storage nodes are full, so other nodes take their blocks and drains wait", full,
+	ReportNames(p.AddWarning, "storage nodes are full, so other nodes take their blocks and drains wait", full,
 		"delete files or add storage nodes")
 }
 
-func countNeededNodes(status *controlpb.Status) (count uint64) {
-	for _, node := range status.StorageNodes {
-		if !node.IsUp && !node.IsDrained {
-			count++
-		}
+func (p *List) checkFullness(current nodehealth.Snapshot) {
+	if current.ClusterMap.GetIsFull() {
+		p.AddError("the cluster is full, so writes fail with ENOSPC",
+			"delete files, or add storage nodes to the failure domains with the least free space")
 	}
-	return count
-}
-
-func countUnavailableBlocks(status *controlpb.Status) (count uint64) {
-	for _, node := range status.StorageNodes {
-		if node.IsUp {
-			count += node.Report.GetUnavailableBlockCount()
-		}
-	}
-	return count
 }

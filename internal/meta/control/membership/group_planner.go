@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"cmp"
@@ -24,16 +24,16 @@ type groupPlanner struct {
 	// targetSize is the number of replicas that each group should have.
 	targetSize int
 
-	load *leaderLoad
+	load *LeaderLoad
 	// nodeRates has the requests per second of each node's leaders. Above overloadRate a node is overloaded.
 	nodeRates    map[uint32]float64
 	overloadRate float64
 }
 
-// rebalanceGroups plans the next step of every group that needs one. It returns the
+// RebalanceGroups plans the next step of every group that needs one. It returns the
 // shards whose leaders it moves off overloaded nodes.
-func (e *mapEditor) rebalanceGroups(current nodehealth.Snapshot, load *leaderLoad) (movedShards []int) {
-	planner := newGroupPlanner(e.next.Metadata, current, load)
+func (e *Editor) RebalanceGroups(current nodehealth.Snapshot, load *LeaderLoad) (movedShards []int) {
+	planner := newGroupPlanner(e.Next.Metadata, current, load)
 	moveBudget := max(minConcurrentMoves, len(planner.layout.Nodes))
 	for id := range current.Groups {
 		if !current.IsGroupSettled(id) {
@@ -43,7 +43,7 @@ func (e *mapEditor) rebalanceGroups(current nodehealth.Snapshot, load *leaderLoa
 	applyPlan := func(id int, planned []uint32) {
 		planner.nodeRates[planner.getExpectedLeader(id, current)] -= load.getRate(id)
 		planner.countGroup(planner.layout.Groups[id].NodeIds, -1)
-		planner.layout = e.editMetadata()
+		planner.layout = e.EditMetadata()
 		planner.layout.Groups[id].NodeIds = planned
 		planner.countGroup(planned, 1)
 		planner.nodeRates[planner.getExpectedLeader(id, current)] += load.getRate(id)
@@ -68,7 +68,7 @@ func (e *mapEditor) rebalanceGroups(current nodehealth.Snapshot, load *leaderLoa
 	return movedShards
 }
 
-func newGroupPlanner(layout *controlpb.MetadataLayout, current nodehealth.Snapshot, load *leaderLoad) *groupPlanner {
+func newGroupPlanner(layout *controlpb.MetadataLayout, current nodehealth.Snapshot, load *LeaderLoad) *groupPlanner {
 	planner := &groupPlanner{
 		layout: layout, isUp: current.IsMetadataUp, load: load,
 		replicaCounts: make(map[uint32]int), leaderCounts: make(map[uint32]int), nodeRates: make(map[uint32]float64),
@@ -77,11 +77,12 @@ func newGroupPlanner(layout *controlpb.MetadataLayout, current nodehealth.Snapsh
 	for _, group := range layout.Groups {
 		planner.countGroup(group.NodeIds, 1)
 	}
-	planner.targetSize = getTargetGroupSize(layout)
+	planner.targetSize = GetTargetGroupSize(layout)
 	return planner
 }
 
-func getTargetGroupSize(layout *controlpb.MetadataLayout) int {
+// GetTargetGroupSize returns the number of replicas that each group can have on the active nodes.
+func GetTargetGroupSize(layout *controlpb.MetadataLayout) int {
 	return min(int(layout.GetReplicaCount()), countActiveNodes(layout))
 }
 

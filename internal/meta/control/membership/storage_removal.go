@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"slices"
@@ -14,9 +14,10 @@ import (
 // copies of a block are on nodes that are out. Only an audit, which starts from the
 // marks of a GC cycle, shows that the disk of such a node is no longer needed.
 
-func (e *mapEditor) setStorageState(current nodehealth.StorageNode, request *controlpb.SetNodeStateRequest) error {
+// SetStorageState drains, resumes or removes the node of current, unless that would endanger blocks.
+func (e *Editor) SetStorageState(current nodehealth.StorageNode, request *controlpb.SetNodeStateRequest) error {
 	node, otherActiveCount := current.Node, 0
-	for _, other := range e.next.StorageNodes {
+	for _, other := range e.Next.StorageNodes {
 		if other != node && other.State == stateActive && other.HasWeight() {
 			otherActiveCount++
 		}
@@ -33,7 +34,7 @@ func (e *mapEditor) setStorageState(current nodehealth.StorageNode, request *con
 		return fserr.New(fserr.Conflict, "node %q still holds data, possibly the last copy of some blocks; "+
 			"start it with its disk, or wait until 'vulcan status' reports that other nodes own its blocks", node.Name)
 	}
-	err := checkStateChange(request, node.State, current.IsDrained(e.next.CleanVersion), otherActiveCount)
+	err := checkStateChange(request, node.State, current.IsDrained(e.Next.CleanVersion), otherActiveCount)
 	if err != nil {
 		return err
 	}
@@ -44,23 +45,23 @@ func (e *mapEditor) setStorageState(current nodehealth.StorageNode, request *con
 }
 
 // acceptsBlocks reports whether node gets a weight. A draining node does while saves need it.
-func (e *mapEditor) acceptsBlocks(node *controlpb.StorageNode) bool {
+func (e *Editor) acceptsBlocks(node *controlpb.StorageNode) bool {
 	if node.State != stateDraining || node.Out {
 		return node.State == stateActive && !node.Out
 	}
 	upCount := 0
-	for _, other := range e.next.StorageNodes {
+	for _, other := range e.Next.StorageNodes {
 		if other.State == stateActive && !other.Down {
 			upCount++
 		}
 	}
 	// A leader of an earlier release would never take the weight away again.
-	return upCount < placement.CopyCount && !node.Down && e.next.GetClusterVersion() >= version.Format3
+	return upCount < placement.CopyCount && !node.Down && e.Next.GetClusterVersion() >= version.Format3
 }
 
 // updateDrains pauses or continues the drains after other nodes have gone down or returned.
-func (e *mapEditor) updateDrains() {
-	for _, node := range e.next.StorageNodes {
+func (e *Editor) updateDrains() {
+	for _, node := range e.Next.StorageNodes {
 		if node.State == stateDraining && node.HasWeight() != e.acceptsBlocks(node) {
 			e.updateWeight(e.editStorageNode(node.Id))
 		}
@@ -74,23 +75,23 @@ func needsAudit(storage nodehealth.StorageNode) bool {
 
 // getAuditVersion returns the map version from which a GC cycle can audit the nodes
 // that are out. It returns 0 if none needs that, or repair has not completed.
-func getAuditVersion(h nodehealth.Snapshot) (version uint64) {
-	for _, node := range h.ClusterMap.GetStorageNodes() {
+func getAuditVersion(health nodehealth.Snapshot) (version uint64) {
+	for _, node := range health.ClusterMap.GetStorageNodes() {
 		version = max(version, node.GetWeightVersion())
 	}
-	if version > h.ClusterMap.GetCleanVersion() || !slices.ContainsFunc(h.Storage, needsAudit) {
+	if version > health.ClusterMap.GetCleanVersion() || !slices.ContainsFunc(health.Storage, needsAudit) {
 		return 0
 	}
 	return version
 }
 
-// isAuditDue reports whether a node that is out waits for the cycle after last.
-func isAuditDue(h nodehealth.Snapshot, last *controlpb.GCCycle) bool {
-	return last.GetMapVersion() < getAuditVersion(h)
+// IsAuditDue reports whether a node that is out waits for the cycle after last.
+func IsAuditDue(health nodehealth.Snapshot, last *controlpb.GCCycle) bool {
+	return last.GetMapVersion() < getAuditVersion(health)
 }
 
 // markEvacuatedNodes records that the nodes which are out hold no block that the others lack.
-func (e *mapEditor) markEvacuatedNodes(current nodehealth.Snapshot) {
+func (e *Editor) markEvacuatedNodes(current nodehealth.Snapshot) {
 	version := getAuditVersion(current)
 	if version == 0 {
 		return

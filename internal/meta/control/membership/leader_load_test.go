@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"maps"
@@ -28,8 +28,8 @@ func runUnderLoad(getRate func(index int) uint64, impairedID uint32) (moveCount 
 			index++
 		}
 	}
-	var load leaderLoad
-	for now := tickInterval; now < 5*time.Minute; now += tickInterval {
+	var load LeaderLoad
+	for now := nodehealth.TickInterval; now < 5*time.Minute; now += nodehealth.TickInterval {
 		nodeRates := make(map[uint32]uint64)
 		current.Groups = nil
 		for id, group := range current.ClusterMap.Metadata.Groups {
@@ -44,15 +44,15 @@ func runUnderLoad(getRate func(index int) uint64, impairedID uint32) (moveCount 
 			})
 		}
 		peakRate = slices.Max(slices.Collect(maps.Values(nodeRates)))
-		load.recordReports(current.Groups, now)
-		editor := newMapEditor(current.ClusterMap)
-		editor.rebalanceGroups(current, &load)
-		for id, group := range editor.next.Metadata.Groups {
+		load.RecordReports(current.Groups, now)
+		editor := NewEditor(current.ClusterMap)
+		editor.RebalanceGroups(current, &load)
+		for id, group := range editor.Next.Metadata.Groups {
 			if group.NodeIds[0] != current.Groups[id].MemberIds[0] {
 				moveCount++
 			}
 		}
-		current.ClusterMap = editor.next
+		current.ClusterMap = editor.Next
 	}
 	return moveCount, peakRate
 }
