@@ -39,3 +39,6 @@ groups, and no rebuild was measured.
 never the preferred leader, and the follower whose loss leaves the most failure domains. It drops none while a member is down or
 impaired, because a group of three with one failed member survives no further failure. Five replicas are refused on fewer than five
 nodes, since four voters tolerate no more failures than three. The call needs format 6, because an older control leader drops nothing.
+
+One run of `TestReplicaCountChangesUnderLoad` used 256 almost empty shards on one machine, and killed a metadata node immediately after
+each `set-replicas`. Each change took 32 to 33 s including `fsck`, no write failed, and each of the five nodes led 51 or 52 groups.
