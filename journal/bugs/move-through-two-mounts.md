@@ -32,3 +32,8 @@ This covers programs whose paths are not arguments. `generic_fillattr` and `fuse
 examines a file through one mount, and intends to remove it through the other. That removal must succeed.
 
 Checked against Linux's source by a second model.
+
+## Later change
+
+`resolveDirectory` follows the links of an argument, and reads those of its own mount from the metadata service. A timeout gives `EBUSY`.
+Programs without such an argument or without a `stat` remain.

@@ -56,5 +56,9 @@ func testMoveOntoItselfFromANestedMountOrInAContainer(t *testing.T, f fixture) {
 		mount --bind "$2" b; ln -s "$PWD/b" link; mount --bind "$2" "$1/nested"
 		mv "$PWD/link/file" "$1" 2>&1 | grep -q busy
 		mv "$1/nested/file" "$1" 2>&1 | grep -q busy
+		mv link/file "$1" 2>&1 | grep -q busy
+		mkdir "$2/links"; ln -s "$PWD/b" "$2/links/absolute"; ln -s links/../links/absolute "$2/relative"
+		mv "$1/relative/file" "$1" 2>&1 | grep -q busy
+		(cd "$1"; mv links/absolute/file . 2>&1 | grep -q busy)
 		cat "$1/file"`, f.a, f.b))
 }

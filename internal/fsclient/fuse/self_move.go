@@ -62,6 +62,9 @@ func (fs *fileSystem) checkSelfMove(
 			}
 		}
 	case <-time.After(selfMoveCheckTimeout):
+		fs.options.Logger.Warn("refused to delete a file, because an argument of the program may name it through a "+
+			"mount that does not answer; repeat the call when that mount answers", "path", at.getPath(), "pid", thread)
+		return syscall.EBUSY
 	}
 	return nil
 }
@@ -116,8 +119,15 @@ func (fs *fileSystem) statArgumentsInOtherMounts(
 		}
 		// A walk through this mount could wait for the directory lock that the caller holds.
 		startPath, _ := os.Readlink(start)
-		if findDeviceOfPath(path.Join(startPath, directory), mountPoints) == ownDevice {
+		if !strings.Contains(directory, "..") && path.Join(startPath, directory, name) == fs.options.Path+at.getPath() {
+			continue // The entry's own path needs no read.
+		}
+		resolved, hasLinks := fs.resolveDirectory(thread, startPath, directory, mountPoints)
+		if findDeviceOfPath(resolved, mountPoints) == ownDevice {
 			continue
+		}
+		if hasLinks {
+			start, directory = fmt.Sprintf("/proc/%d/root", thread), resolved+"/"
 		}
 		isOtherMount := func(device uint64) bool { return device != ownDevice && mountPoints[device] != nil }
 		parent, entry, err := statWithParent(start, directory, name, isOtherMount)
