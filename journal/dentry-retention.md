@@ -81,3 +81,16 @@ A second model checked the proof against Linux 6.1 and 6.12. It holds for the ca
 
 Scans of the mounts are no longer reused: a mount through a descriptor sends no LOOKUP, so a reused scan missed it, and a rename
 detached it (`MountThroughAnOldDescriptorSurvivesARename`). A mount between the scan and `d_invalidate` is still detached.
+
+## Proof of impossibility for a concurrent mount
+
+This covers a mount that is attached between the scan and `d_invalidate`, during an `O_PATH` open of a denied directory.
+
+1. That open must fail with `EACCES` if nothing is mounted. By the first proof, only a reply that causes `d_invalidate` gives that error.
+2. `mount` on `/proc/self/fd/N` reaches the dentry through `nd_jump_link`. FUSE has no `d_weak_revalidate`, and `lock_mount` and `graft_tree` call
+   no file system method. So it sends no request, and can run after any scan, and even after the reply.
+3. `lock_mount` takes the target's inode lock and `namespace_sem`. A revalidation in `lookup_fast` holds neither, so it does not delay the mount.
+4. `d_set_mounted` refuses the mount only once `d_invalidate` has unhashed the dentry. An earlier one succeeds, and `d_invalidate` detaches it.
+
+The runs with and without that mount are the same up to the reply. Only `ENOMEM` for every such denial would keep the mount.
+The proof does not cover remote renames, for which the mount could move every dentry instead of dropping it.

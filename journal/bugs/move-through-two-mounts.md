@@ -36,4 +36,5 @@ Checked against Linux's source by a second model.
 ## Later change
 
 `resolveDirectory` follows the links of an argument, and reads those of its own mount from the metadata service. A timeout gives `EBUSY`.
+That alone failed its test, because a link in the path of a `stat` replaces the last examined file. A thread that has examined a link is now always checked.
 Programs without such an argument or without a `stat` remain.

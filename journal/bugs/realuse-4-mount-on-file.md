@@ -32,3 +32,7 @@ Checked against Linux's source by a second model.
 ## Later change
 
 The lookup now gives `ENOMEM` and logs the file, and the test expects that. A blocked file is visible, and a misdirected write is not.
+
+A second model tested that change, and found three faults, which `TestFileMounts` covers. `umount` itself got `ENOMEM`. A bind mount of
+`/x/config` on `/config` in a `chroot` on another file system counted as a cover of its source. A mount that remained only in a copy of its
+namespace was still detached. Still open: a mount that an uninspected call makes, or one through a descriptor without `O_PATH`.

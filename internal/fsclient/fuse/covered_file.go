@@ -92,11 +92,13 @@ func (fs *fileSystem) mustKeepNode(
 		return namespace.FindCoverage(device, path, call.ReadWalkStart) != procfs.NotCovered
 	}
 	coverage := procfs.ReadMountNamespace(thread).FindCoverage(device, path, call.ReadWalkStart)
-	if coverage == procfs.NotCovered && !slices.ContainsFunc(dentry.namespaces, hasMount) {
+	// A copy of a namespace inherits its mounts without a request, so only hasMounts finds those.
+	if coverage == procfs.NotCovered && (len(dentry.namespaces) == 0 ||
+		!slices.ContainsFunc(dentry.namespaces, hasMount) && !fs.hasMounts(dentry.dentryKey)) {
 		return false, nil
 	}
 	isReadOnly := kind == openfile.SharedView || kind == openfile.AnchorView
-	if coverage == procfs.FullyCovered || isReadOnly && dentry.node.view.CanServeNewReader() {
+	if coverage == procfs.FullyCovered || call.IsUnmount() || isReadOnly && dentry.node.view.CanServeNewReader() {
 		return true, nil
 	}
 	fs.options.Logger.Warn("a lookup fails with ENOMEM, because a writer or a new version would detach the mount on "+

@@ -151,7 +151,8 @@ func (fs *fileSystem) replyWithEntry(
 		}
 	}
 	var mounter *procfs.MountNamespace
-	if call.MayPrepareMount() {
+	// cp and mv probe their destination with O_PATH|O_DIRECTORY, which the kernel refuses for a file.
+	if flags, _ := call.GetOpenFlags(); call.MayPrepareMount() && flags&syscall.O_DIRECTORY == 0 {
 		mounter = new(procfs.ReadMountNamespace(thread))
 	}
 	i := fs.lockInode(state)
@@ -174,6 +175,7 @@ func (fs *fileSystem) replyWithEntry(
 	}
 	if call.IsStatByPath() || call == (systemcall.Call{}) {
 		tracked.examinedInode = i.number
+		tracked.hasExaminedLink = tracked.hasExaminedLink || i.fileType == syscall.S_IFLNK
 	}
 	tracked.lookupNode, tracked.lookupPosition, tracked.lookupTime, tracked.lookupCall = n.id, at, time.Now(), call
 	tracked.sambaStat = sambaStat{}

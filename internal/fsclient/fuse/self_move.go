@@ -72,7 +72,8 @@ func (fs *fileSystem) checkSelfMove(
 // isUnexaminedFile reports whether a file is being removed without the stat with which a move checks its destination.
 func (fs *fileSystem) isUnexaminedFile(at dentryKey, previous threadState) bool {
 	n := fs.nodes.get(previous.lookupNode)
-	return n != nil && previous.lookupPosition == at && n.inode.number != previous.examinedInode
+	return n != nil && previous.lookupPosition == at && n.inode.number != previous.examinedInode &&
+		!previous.hasExaminedLink
 }
 
 // commandLine has the arguments of a thread by their last components. A long series of removals reads it rarely.

@@ -72,6 +72,8 @@ type threadState struct {
 	openedState metaclient.State
 	// examinedInode is the last inode other than a directory whose LOOKUP may have been part of a stat, or 0.
 	examinedInode ids.Inode
+	// hasExaminedLink is set if a symbolic link, which a stat may merely have followed, has replaced examinedInode.
+	hasExaminedLink bool
 	// commandLine is nil before the thread's first removal.
 	commandLine *commandLine
 	// caller caches the supplementary groups that were read at callerTime. A thread can change
@@ -118,7 +120,9 @@ func (t *threadTable) removeIdle(now time.Time) {
 			if idleTime > threadIdleTimeout || isFull && !state.isRetry() && idleTime > time.Second {
 				delete(shard.threads, id)
 				if state.examinedInode != 0 && !procfs.HasExited(id) { // It may be waiting at the prompt of mv -i.
-					shard.threads[id] = threadState{examinedInode: state.examinedInode, entryTime: now}
+					shard.threads[id] = threadState{
+						examinedInode: state.examinedInode, hasExaminedLink: state.hasExaminedLink, entryTime: now,
+					}
 				}
 			}
 		}

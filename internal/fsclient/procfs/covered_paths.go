@@ -82,6 +82,12 @@ func readMounts(thread ThreadID) []*mountinfo.Info {
 	return mounts
 }
 
+// mayHaveRootOn reports false only if the root directory of thread is known to be on another device.
+func mayHaveRootOn(thread ThreadID, device uint64) bool {
+	root := ReadWalkStart(fmt.Sprintf("/proc/%d/root", thread), ".")
+	return root == WalkStart{} || root.Device == device
+}
+
 // FindCoverage returns the known mounts on filePath, which is absolute within the file system
 // with the given device number. readStart describes the caller's path walk.
 func (n MountNamespace) FindCoverage(device uint64, filePath string, readStart func() WalkStart) Coverage {
@@ -106,7 +112,8 @@ func (n MountNamespace) FindCoverage(device uint64, filePath string, readStart f
 		}
 		// After chroot, the table omits the mount that contains the new root.
 		isCovered = isCovered || strings.HasSuffix(filePath, mount.Mountpoint) &&
-			!slices.ContainsFunc(mounts, func(parent *mountinfo.Info) bool { return parent.ID == mount.Parent })
+			!slices.ContainsFunc(mounts, func(parent *mountinfo.Info) bool { return parent.ID == mount.Parent }) &&
+			mayHaveRootOn(member, device)
 	}
 	switch {
 	case !isCovered:

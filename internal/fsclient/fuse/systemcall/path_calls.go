@@ -29,5 +29,8 @@ func (c Call) MayPrepareMount() bool {
 		flags&unix.O_PATH != 0
 }
 
+// IsUnmount reports whether the call is umount2.
+func (c Call) IsUnmount() bool { return c.number == unix.SYS_UMOUNT2 }
+
 // AddsWatch reports whether the call is inotify_add_watch.
 func (c Call) AddsWatch() bool { return c.number == unix.SYS_INOTIFY_ADD_WATCH }
