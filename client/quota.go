@@ -10,8 +10,10 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -34,6 +36,8 @@ type Quota struct {
 	Inode uint64      `json:"inode"`
 	Limit QuotaAmount `json:"limit"`
 	Usage QuotaAmount `json:"usage"`
+	// SnapshotBytes is what the snapshots of the project's directories pin. It is 0 for scoped credentials.
+	SnapshotBytes int64 `json:"snapshot_bytes,omitzero"`
 }
 
 // SetQuota makes a directory the root of a project and sets its limit. Writes
@@ -151,9 +155,13 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 			}
 		}
 	}
+	pinnedBytes, err := snapshot.NewStore(c.core).CountPinnedBytes(ctx)
+	if err != nil && !fserr.Is(err, fserr.Denied) {
+		return nil, convertError(err)
+	}
 	listed := []Quota{}
 	for _, project := range slices.Sorted(maps.Keys(usages)) {
-		quota := Quota{Inode: project, Limit: limits[project]}
+		quota := Quota{Inode: project, Limit: limits[project], SnapshotBytes: int64(pinnedBytes[project])}
 		// The cluster deletes the limit of a removed directory in the background.
 		state, err := c.meta.GetState(ctx, ids.Inode(quota.Inode))
 		if errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.LinkCount == 0 {

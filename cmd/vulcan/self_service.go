@@ -27,6 +27,9 @@ type fileService interface {
 	Clone(ctx context.Context, source, destination string) (client.CopyResult, error)
 	DiskUsage(ctx context.Context, path string) (client.Usage, error)
 	ListQuotas(ctx context.Context) ([]client.Quota, error)
+	ListSnapshots(ctx context.Context, path string) ([]client.Snapshot, error)
+	DiffSnapshots(ctx context.Context, path, oldName, newName string, report func(client.SnapshotChange) error) error
+	RestoreSnapshot(ctx context.Context, path, name, destination string) (client.CopyResult, error)
 }
 
 // withFileService is like withClient, but uses a local mount if the user has no credentials.

@@ -42,7 +42,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 					return err
 				}
 				writeText := func(w io.Writer) {
-					if writeStatus(w, status); showsDisks {
+					if writeStatus(w, status, describeSnapshotSpace(command.Context(), client)); showsDisks {
 						writeDiskRows(w, status.StorageNodes)
 					}
 				}
@@ -61,7 +61,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func writeStatus(w io.Writer, status *controlpb.Status) {
+func writeStatus(w io.Writer, status *controlpb.Status, snapshotLine string) {
 	health, usage := "healthy", status.Usage
 	if status.CountErrors() > 0 {
 		health = "unhealthy"
@@ -80,6 +80,7 @@ func writeStatus(w io.Writer, status *controlpb.Status) {
 	if usableCount, totalCount := countDisks(status.StorageNodes); totalCount > len(status.StorageNodes) {
 		fmt.Fprintf(w, "Disks:     %d of %d up\n", usableCount, totalCount)
 	}
+	fmt.Fprint(w, snapshotLine)
 	fmt.Fprintf(w, "Sessions:  %d\n", status.SessionCount)
 	fmt.Fprintf(w, "GC:        epoch %d, horizon %d", status.Epoch, status.Horizon)
 	if cycle := status.Cycle; cycle != nil {

@@ -31,10 +31,13 @@ type request struct {
 	Operation                        string
 	DirectoryPath, Path, Destination []byte
 
-	// The remaining fields are those of client.RestoreOptions.
+	// These fields are those of client.RestoreOptions.
 	Revision                    string
 	At, Since                   time.Time
 	Merge, DryRun, ReportsPaths bool
+
+	// These are omitted if empty, because older mounts refuse unknown fields.
+	Snapshot, OldSnapshot string `json:",omitempty"`
 }
 
 // response is encoded with gob, which keeps the bytes of strings.
@@ -44,6 +47,8 @@ type response struct {
 	Usage         client.Usage
 	Quotas        []client.Quota
 	ReportedPaths []string
+	Snapshots     []client.Snapshot
+	Changes       []client.SnapshotChange
 
 	Error *remoteError
 	// Failures has the elements of a client.RestoreError.
@@ -109,7 +114,8 @@ func runRequest(ctx context.Context, call mountcall.Context, encodedRequest []by
 		return fmt.Errorf("the mount cannot decode the request, and may run another release: %w", err)
 	}
 	cluster, path := client.NewForMountCall(call, string(r.DirectoryPath)), string(r.Path)
-	if !call.IsWritable && (r.Operation == operationClone || r.Operation == operationRestore && !r.DryRun) {
+	isCopy := r.Operation == operationClone || r.Operation == operationRestoreSnapshot
+	if !call.IsWritable && (isCopy || r.Operation == operationRestore && !r.DryRun) {
 		return &fs.PathError{Op: r.Operation, Path: path, Err: syscall.EROFS}
 	}
 	switch r.Operation {
@@ -135,6 +141,12 @@ func runRequest(ctx context.Context, call mountcall.Context, encodedRequest []by
 		result.Usage, err = cluster.DiskUsage(ctx, path)
 	case operationListQuotas:
 		result.Quotas, err = cluster.ListQuotas(ctx)
+	case operationListSnapshots:
+		result.Snapshots, err = cluster.ListSnapshots(ctx, path)
+	case operationDiffSnapshots:
+		err = cluster.DiffSnapshots(ctx, path, r.OldSnapshot, r.Snapshot, collectChanges(&result.Changes))
+	case operationRestoreSnapshot:
+		result.Copy, err = cluster.RestoreSnapshot(ctx, path, r.Snapshot, string(r.Destination))
 	default:
 		err = fmt.Errorf("the mount does not support the operation %q", r.Operation)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
 const (
@@ -119,6 +120,11 @@ func (l *Log) recordCommand(call rpc.FinishedCall) {
 // isPage reports whether one command sends a number of such requests that grows with the namespace.
 func isPage(request rpc.Message) bool {
 	switch request := request.(type) {
+	case *snapshotpb.ReadCutRequest, *snapshotpb.ReadTransactionsRequest, *snapshotpb.ResolveCutRequest,
+		*snapshotpb.ShardCut:
+		return true
+	case *snapshotpb.Update:
+		return request.GetAddMarks() != nil
 	case *namespacepb.ScanInodesRequest, *namespacepb.ScanEntriesRequest, *namespacepb.CheckHistoryRequest,
 		*namespacepb.ListMovesRequest, *backuppb.ReadRequest:
 		return true

@@ -100,13 +100,17 @@ func (c *capture) logMarks(ctx context.Context) error {
 		chunk.Index, chunk.Marks = chunk.Index+1, chunk.Marks[:0]
 		return err
 	}
-	err := c.ScanMarks(c.snapshot, 0, func(hash block.Hash) error {
-		chunk.Marks = binary.BigEndian.AppendUint64(chunk.Marks, uint64(placement.GetMark(hash)))
+	addMark := func(mark placement.Mark) error {
+		chunk.Marks = binary.BigEndian.AppendUint64(chunk.Marks, uint64(mark))
 		if len(chunk.Marks) < chunkBytes {
 			return nil
 		}
 		return logChunk()
-	})
+	}
+	err := c.ScanMarks(c.snapshot, 0, func(hash block.Hash) error { return addMark(placement.GetMark(hash)) })
+	if err == nil {
+		err = scanRange(c.snapshot, c.makeKey(seriesMarksTag), c.makeKey(seriesMarksTag+1), newChunkVisitor(addMark))
+	}
 	if err == nil {
 		err = logChunk()
 	}

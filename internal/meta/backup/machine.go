@@ -10,6 +10,9 @@
 // The marks of the snapshot are logged in the shard, and are added to the marks
 // of every GC cycle until the backup is released. The copy includes these holds,
 // so that a restored cluster keeps the blocks of this backup and of earlier ones.
+//
+// The package is also the shards' side of snapshots: it serves reads of such a cut, and
+// stores each series with its marks. A backup copies the series and holds their blocks.
 package backup
 
 import (
@@ -40,6 +43,8 @@ const (
 	backupTag        = 0x02 // backup id
 	marksTag         = 0x03 // backup id, chunk index
 	firstExportedTag = 0x04
+	seriesTag        = 0x04 // slot, directory
+	seriesMarksTag   = 0x05 // slot, directory, mark set, chunk index
 	endTag           = 0xff
 )
 
@@ -53,7 +58,9 @@ type machine struct {
 	restore *backuppb.RestoreState
 	// capture is the backup that this node is taking of the shard, or nil.
 	capture atomic.Pointer[capture]
-	// captureMu serializes the replacement of capture.
+	// cuts holds the running cuts of snapshots, as a []*cut that is never modified.
+	cuts atomic.Value
+	// captureMu serializes the replacement of capture and cuts.
 	captureMu sync.Mutex
 }
 
@@ -101,6 +108,7 @@ func (m *machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	if current := m.capture.Load(); current != nil && m.clock.Latest() > current.backup.TimeNanoseconds {
 		current.takeSnapshot()
 	}
+	m.snapshotDueCuts()
 	if encoded[0] != commandTag {
 		if m.restore.GetIsImporting() {
 			return &namespace.Result{
@@ -122,6 +130,8 @@ func (m *machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 		return m.applyConfirmation(batch, action.Confirm)
 	case *backuppb.Command_ReleaseAbandoned:
 		return m.releaseAbandonedHold(batch, action.ReleaseAbandoned)
+	case *backuppb.Command_UpdateSeries:
+		return m.applySeriesUpdate(batch, action.UpdateSeries)
 	case *backuppb.Command_Restore:
 		return m.applyRestoreStep(batch, action.Restore)
 	}

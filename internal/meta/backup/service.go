@@ -15,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
 const holdWait = 2 * time.Second
@@ -51,6 +52,15 @@ func NewService(options Options) *Service {
 	backuppb.Release.Handle(server, s.releaseBackup)
 	backuppb.Confirm.Handle(server, s.confirmBackup)
 	backuppb.Restore.Handle(server, s.restoreShard)
+	snapshotpb.UpdateSeries.Handle(server, s.updateSeries)
+	snapshotpb.ListSeries.Handle(server, s.listSeries)
+	snapshotpb.PrepareCut.Handle(server, s.prepareCut)
+	snapshotpb.ConfirmCut.Handle(server, s.confirmCut)
+	snapshotpb.ReadTransactions.Handle(server, s.readTransactions)
+	snapshotpb.ResolveCut.Handle(server, s.resolveCut)
+	snapshotpb.ReadCut.Handle(server, s.readCut)
+	snapshotpb.RenewCut.Handle(server, s.renewCut)
+	snapshotpb.ReleaseCut.Handle(server, s.releaseCut)
 	return s
 }
 
@@ -88,14 +98,18 @@ func (s *Service) confirmLeadership(ctx context.Context, shardID uint32) (*machi
 // scanTable is scanRange over the keys with a tag. It fails if term has ended,
 // because a replica that was deleted meanwhile reads as empty (G2).
 func (m *machine) scanTable(term uint64, tag byte, visit func(key, value []byte) (bool, error)) error {
-	err := scanRange(m.group.GetDB(), m.makeKey(tag), m.makeKey(tag+1), visit)
+	return m.scanInTerm(term, m.makeKey(tag), m.makeKey(tag+1), visit)
+}
+
+func (m *machine) scanInTerm(term uint64, start, end []byte, visit func(key, value []byte) (bool, error)) error {
+	err := scanRange(m.group.GetDB(), start, end, visit)
 	if status := m.group.GetStatus(); err == nil && (!status.IsLeader || status.Term != term) {
 		return fserr.New(fserr.Unavailable, "term %d of shard %d ended during the scan", term, m.group.GetID())
 	}
 	return err
 }
 
-// ScanHeldMarks visits the marks of a shard's backups. A GC cycle calls it after
+// ScanHeldMarks visits the marks of a shard's backups and snapshots. A GC cycle calls it after
 // it has taken its own snapshot. A backup with an earlier cut is then logged,
 // has failed with its term, or is running on this node and is waited for.
 func (s *Service) ScanHeldMarks(
@@ -103,6 +117,11 @@ func (s *Service) ScanHeldMarks(
 ) error {
 	m, term, err := s.confirmLeadership(ctx, uint32(shardID))
 	if err != nil {
+		return err
+	}
+	// The series come first: marks that they have lost by now are in each backup with an earlier cut.
+	visitChunk := newChunkVisitor(visit)
+	if err := m.scanTable(term, seriesMarksTag, visitChunk); err != nil {
 		return err
 	}
 	if current := m.capture.Load(); current != nil {
@@ -116,20 +135,13 @@ func (s *Service) ScanHeldMarks(
 	if err != nil {
 		return err
 	}
-	var marks []placement.Mark
 	return m.scanTable(term, marksTag, func(key, value []byte) (bool, error) {
 		if !includesInherited && slices.ContainsFunc(backups, func(backup *backuppb.Backup) bool {
 			return backup.IsInherited && bytes.HasPrefix(key, m.makeBackupKey(marksTag, backup.Id))
 		}) {
 			return true, nil
 		}
-		marks = placement.DecodeMarks(marks[:0], value)
-		for _, mark := range marks {
-			if err := visit(mark); err != nil {
-				return false, err
-			}
-		}
-		return true, nil
+		return visitChunk(key, value)
 	})
 }
 

@@ -120,7 +120,11 @@ func Check(ctx context.Context, client *controlclient.Client, options Options) (
 	if err != nil {
 		return nil, err
 	}
-	problems = slices.Concat(problems, blockProblems, historyProblems)
+	snapshotProblems, err := blocks.checkSnapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	problems = slices.Concat(problems, blockProblems, historyProblems, snapshotProblems)
 	// Reverse order of kind puts structure and lost before degraded.
 	slices.SortFunc(problems, func(a, b Problem) int {
 		return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Inode, b.Inode),

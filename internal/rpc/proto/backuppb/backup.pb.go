@@ -10,6 +10,7 @@ package backuppb
 
 import (
 	controlpb "github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	snapshotpb "github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -991,6 +992,7 @@ type Command struct {
 	//	*Command_Restore
 	//	*Command_Confirm
 	//	*Command_ReleaseAbandoned
+	//	*Command_UpdateSeries
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1078,6 +1080,15 @@ func (x *Command) GetReleaseAbandoned() uint64 {
 	return 0
 }
 
+func (x *Command) GetUpdateSeries() *snapshotpb.Update {
+	if x != nil {
+		if x, ok := x.Action.(*Command_UpdateSeries); ok {
+			return x.UpdateSeries
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -1103,6 +1114,11 @@ type Command_ReleaseAbandoned struct {
 	ReleaseAbandoned uint64 `protobuf:"fixed64,5,opt,name=release_abandoned,json=releaseAbandoned,proto3,oneof"`
 }
 
+type Command_UpdateSeries struct {
+	// Format 6.
+	UpdateSeries *snapshotpb.Update `protobuf:"bytes,6,opt,name=update_series,json=updateSeries,proto3,oneof"`
+}
+
 func (*Command_AddMarks) isCommand_Action() {}
 
 func (*Command_Release) isCommand_Action() {}
@@ -1112,6 +1128,8 @@ func (*Command_Restore) isCommand_Action() {}
 func (*Command_Confirm) isCommand_Action() {}
 
 func (*Command_ReleaseAbandoned) isCommand_Action() {}
+
+func (*Command_UpdateSeries) isCommand_Action() {}
 
 type MarkChunk struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1264,7 +1282,7 @@ var File_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15backuppb/backup.proto\x12\rvulcan.backup\x1a\x1ccontrolpb/certificates.proto\x1a\x13controlpb/map.proto\"\x8f\x01\n" +
+	"\x15backuppb/backup.proto\x12\rvulcan.backup\x1a\x1ccontrolpb/certificates.proto\x1a\x13controlpb/map.proto\x1a\x17snapshotpb/series.proto\"\x8f\x01\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
 	"\x10time_nanoseconds\x18\x02 \x01(\x10R\x0ftimeNanoseconds\x12!\n" +
@@ -1321,13 +1339,14 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12!\n" +
 	"\fis_importing\x18\x03 \x01(\bR\visImporting\x12!\n" +
 	"\findex_offset\x18\x04 \x01(\x04R\vindexOffset\x12\x18\n" +
-	"\aattempt\x18\x05 \x01(\x04R\aattempt\"\xeb\x01\n" +
+	"\aattempt\x18\x05 \x01(\x04R\aattempt\"\xab\x02\n" +
 	"\aCommand\x127\n" +
 	"\tadd_marks\x18\x01 \x01(\v2\x18.vulcan.backup.MarkChunkH\x00R\baddMarks\x12\x1a\n" +
 	"\arelease\x18\x02 \x01(\x06H\x00R\arelease\x126\n" +
 	"\arestore\x18\x03 \x01(\v2\x1a.vulcan.backup.RestoreStepH\x00R\arestore\x12\x1a\n" +
 	"\aconfirm\x18\x04 \x01(\x06H\x00R\aconfirm\x12-\n" +
-	"\x11release_abandoned\x18\x05 \x01(\x06H\x00R\x10releaseAbandonedB\b\n" +
+	"\x11release_abandoned\x18\x05 \x01(\x06H\x00R\x10releaseAbandoned\x12>\n" +
+	"\rupdate_series\x18\x06 \x01(\v2\x17.vulcan.snapshot.UpdateH\x00R\fupdateSeriesB\b\n" +
 	"\x06action\"f\n" +
 	"\tMarkChunk\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.vulcan.backup.BackupR\x06backup\x12\x14\n" +
@@ -1375,8 +1394,9 @@ var file_backuppb_backup_proto_goTypes = []any{
 	(*Command)(nil),                     // 16: vulcan.backup.Command
 	(*MarkChunk)(nil),                   // 17: vulcan.backup.MarkChunk
 	(*FileHeader)(nil),                  // 18: vulcan.backup.FileHeader
-	(*controlpb.ClusterMap)(nil),        // 19: vulcan.control.ClusterMap
-	(*controlpb.CertificateRecord)(nil), // 20: vulcan.control.CertificateRecord
+	(*snapshotpb.Update)(nil),           // 19: vulcan.snapshot.Update
+	(*controlpb.ClusterMap)(nil),        // 20: vulcan.control.ClusterMap
+	(*controlpb.CertificateRecord)(nil), // 21: vulcan.control.CertificateRecord
 }
 var file_backuppb_backup_proto_depIdxs = []int32{
 	0,  // 0: vulcan.backup.PrepareRequest.backup:type_name -> vulcan.backup.Backup
@@ -1384,15 +1404,16 @@ var file_backuppb_backup_proto_depIdxs = []int32{
 	6,  // 2: vulcan.backup.RestoreStep.write:type_name -> vulcan.backup.Page
 	17, // 3: vulcan.backup.Command.add_marks:type_name -> vulcan.backup.MarkChunk
 	13, // 4: vulcan.backup.Command.restore:type_name -> vulcan.backup.RestoreStep
-	0,  // 5: vulcan.backup.MarkChunk.backup:type_name -> vulcan.backup.Backup
-	0,  // 6: vulcan.backup.FileHeader.backup:type_name -> vulcan.backup.Backup
-	19, // 7: vulcan.backup.FileHeader.map:type_name -> vulcan.control.ClusterMap
-	20, // 8: vulcan.backup.FileHeader.certificates:type_name -> vulcan.control.CertificateRecord
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	19, // 5: vulcan.backup.Command.update_series:type_name -> vulcan.snapshot.Update
+	0,  // 6: vulcan.backup.MarkChunk.backup:type_name -> vulcan.backup.Backup
+	0,  // 7: vulcan.backup.FileHeader.backup:type_name -> vulcan.backup.Backup
+	20, // 8: vulcan.backup.FileHeader.map:type_name -> vulcan.control.ClusterMap
+	21, // 9: vulcan.backup.FileHeader.certificates:type_name -> vulcan.control.CertificateRecord
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_backuppb_backup_proto_init() }
@@ -1412,6 +1433,7 @@ func file_backuppb_backup_proto_init() {
 		(*Command_Restore)(nil),
 		(*Command_Confirm)(nil),
 		(*Command_ReleaseAbandoned)(nil),
+		(*Command_UpdateSeries)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -9,6 +9,7 @@ import (
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	controlpb "github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	snapshotpb "github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
@@ -437,6 +438,15 @@ func (m *Command_ReleaseAbandoned) CloneVT() isCommand_Action {
 	}
 	r := new(Command_ReleaseAbandoned)
 	r.ReleaseAbandoned = m.ReleaseAbandoned
+	return r
+}
+
+func (m *Command_UpdateSeries) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_UpdateSeries)(nil)
+	}
+	r := new(Command_UpdateSeries)
+	r.UpdateSeries = m.UpdateSeries.CloneVT()
 	return r
 }
 
@@ -1086,6 +1096,31 @@ func (this *Command_ReleaseAbandoned) EqualVT(thatIface isCommand_Action) bool {
 	}
 	if this.ReleaseAbandoned != that.ReleaseAbandoned {
 		return false
+	}
+	return true
+}
+
+func (this *Command_UpdateSeries) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_UpdateSeries)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.UpdateSeries, that.UpdateSeries; p != q {
+		if p == nil {
+			p = &snapshotpb.Update{}
+		}
+		if q == nil {
+			q = &snapshotpb.Update{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -2107,6 +2142,25 @@ func (m *Command_ReleaseAbandoned) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	dAtA[i] = 0x29
 	return len(dAtA) - i, nil
 }
+func (m *Command_UpdateSeries) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_UpdateSeries) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UpdateSeries != nil {
+		size, err := m.UpdateSeries.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
+	return len(dAtA) - i, nil
+}
 func (m *MarkChunk) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2620,6 +2674,18 @@ func (m *Command_ReleaseAbandoned) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 9
+	return n
+}
+func (m *Command_UpdateSeries) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UpdateSeries != nil {
+		l = m.UpdateSeries.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *MarkChunk) SizeVT() (n int) {
@@ -4394,6 +4460,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Action = &Command_ReleaseAbandoned{ReleaseAbandoned: v}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateSeries", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*Command_UpdateSeries); ok {
+				if err := oneof.UpdateSeries.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &snapshotpb.Update{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &Command_UpdateSeries{UpdateSeries: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

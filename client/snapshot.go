@@ -1,0 +1,205 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	pathpkg "path"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
+)
+
+// Snapshot describes a tree as it was at one instant.
+type Snapshot struct {
+	Name string `json:"name"`
+	// Series is the inode number of the directory, and its name in the snapshot mount.
+	Series uint64    `json:"series"`
+	Time   time.Time `json:"time"`
+	// FileCount includes symbolic links and special files.
+	FileCount      int64 `json:"file_count"`
+	DirectoryCount int64 `json:"directory_count"`
+	// Bytes excludes holes.
+	Bytes       int64 `json:"bytes"`
+	IsShared    bool  `json:"is_shared"`
+	IsScheduled bool  `json:"is_scheduled"`
+
+	record *snapshotpb.Snapshot
+}
+
+func newSnapshot(series uint64, record *snapshotpb.Snapshot) Snapshot {
+	return Snapshot{
+		Name: record.Name, Series: series, Time: time.Unix(0, record.TimeNs), FileCount: int64(record.FileCount),
+		DirectoryCount: int64(record.DirectoryCount), Bytes: int64(record.AllocatedBytes),
+		IsShared: record.IsShared, IsScheduled: record.IsScheduled, record: record,
+	}
+}
+
+// SnapshotOptions configures CreateSnapshot. The zero value is valid.
+type SnapshotOptions struct {
+	// IsShared admits every user who can search the directory, and not only its owner.
+	IsShared bool
+	// ReportProgress, if set, receives the number of inodes captured so far.
+	ReportProgress func(inodeCount uint64)
+}
+
+// CreateSnapshot captures the directory at path at one instant. It needs an administrator's credentials.
+func (c *Client) CreateSnapshot(ctx context.Context, path, name string, options SnapshotOptions) (Snapshot, error) {
+	root, err := c.resolveProjectRoot(ctx, path)
+	if err == nil {
+		// A former directory at path may have the name.
+		if _, err = c.findSnapshot(ctx, path, name); err == nil {
+			err = fmt.Errorf("snapshot %q: %w", name, syscall.EEXIST)
+		} else if errors.Is(err, syscall.ENOENT) {
+			err = nil
+		}
+	}
+	if err != nil {
+		return Snapshot{}, wrapPathError("snapshot", path, err)
+	}
+	directory := root.state.Attributes.Inode
+	record, err := snapshot.NewStore(c.core).CreateSnapshot(ctx, snapshot.Request{
+		Directory: directory, Path: pathpkg.Join("/", path), Name: name,
+		IsShared: options.IsShared, ReportProgress: options.ReportProgress,
+	})
+	if err != nil {
+		return Snapshot{}, wrapPathError("snapshot", path, err)
+	}
+	return newSnapshot(directory, record), nil
+}
+
+// listSeries returns the series of the directory at path. For root, those of former directories at path follow.
+func (c *Client) listSeries(ctx context.Context, path string) (found []*snapshotpb.Series, _ error) {
+	root, resolveErr := c.resolveProjectRoot(ctx, path)
+	var directory uint64
+	if resolveErr == nil {
+		directory = root.state.Attributes.Inode
+		series, err := snapshot.NewStore(c.core).ReadSeries(ctx, directory)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, series)
+	}
+	isAbsent := errors.Is(resolveErr, syscall.ENOENT) || errors.Is(resolveErr, syscall.ENOTDIR)
+	if c.caller.Uid != 0 || c.isMountCall || resolveErr != nil && !isAbsent {
+		return found, resolveErr
+	}
+	all, err := snapshottree.ListAllSeries(ctx, c.core.Control)
+	for _, series := range all {
+		if series.Directory != directory && string(series.Path) == pathpkg.Join("/", path) {
+			found = append(found, series)
+		}
+	}
+	if len(found) == 0 {
+		err = cmp.Or(err, resolveErr)
+	}
+	return found, err
+}
+
+// ListSnapshots returns the snapshots of path that the user may enter, oldest first.
+func (c *Client) ListSnapshots(ctx context.Context, path string) ([]Snapshot, error) {
+	found, err := c.listSeries(ctx, path)
+	if err != nil {
+		return nil, wrapPathError("snapshot", path, err)
+	}
+	snapshots := []Snapshot{}
+	for _, series := range found {
+		records, err := snapshot.NewStore(c.core).ListAccessible(ctx, c.caller, series)
+		if err != nil {
+			return nil, wrapPathError("snapshot", path, err)
+		}
+		for _, record := range records {
+			snapshots = append(snapshots, newSnapshot(series.Directory, record))
+		}
+	}
+	slices.SortStableFunc(snapshots, func(a, b Snapshot) int { return a.Time.Compare(b.Time) })
+	return snapshots, nil
+}
+
+// findSnapshot returns the newest snapshot of path that is called name.
+func (c *Client) findSnapshot(ctx context.Context, path, name string) (Snapshot, error) {
+	snapshots, err := c.ListSnapshots(ctx, path)
+	for _, listed := range slices.Backward(snapshots) {
+		if listed.Name == name {
+			return listed, nil
+		}
+	}
+	absent := fmt.Errorf("no snapshot %q is accessible to user %d: %w", name, c.caller.Uid, syscall.ENOENT)
+	return Snapshot{}, wrapPathError("snapshot", path, cmp.Or(err, absent))
+}
+
+// DeleteSnapshot removes a snapshot and releases its blocks. It needs an administrator's credentials.
+func (c *Client) DeleteSnapshot(ctx context.Context, path, name string) error {
+	found, err := c.findSnapshot(ctx, path, name)
+	if err == nil {
+		err = snapshot.NewStore(c.core).DeleteSnapshots(ctx, found.Series, name)
+	}
+	return wrapPathError("snapshot", path, err)
+}
+
+// SnapshotChange is one difference between two snapshots.
+type SnapshotChange = snapshot.Change
+
+// DiffSnapshots reports the paths that differ between two snapshots of path.
+func (c *Client) DiffSnapshots(
+	ctx context.Context, path, oldName, newName string, report func(SnapshotChange) error,
+) error {
+	older, oldErr := c.findSnapshot(ctx, path, oldName)
+	newer, newErr := c.findSnapshot(ctx, path, newName)
+	err := cmp.Or(oldErr, newErr)
+	if err == nil {
+		err = snapshot.NewStore(c.core).CompareTrees(ctx, c.caller, ".", older.record.Root, newer.record.Root, report)
+	}
+	return wrapPathError("snapshot", path, err)
+}
+
+// SnapshotSchedule makes RunSnapshotSchedules keep one snapshot for each of the last RetainedCount intervals in
+// which it ran. The zero value is no schedule.
+type SnapshotSchedule struct {
+	Interval      time.Duration `json:"interval_ns"`
+	RetainedCount int           `json:"retained_count"`
+	IsShared      bool          `json:"is_shared"`
+}
+
+// SetSnapshotSchedule replaces the schedule of path. It needs an administrator's credentials.
+func (c *Client) SetSnapshotSchedule(ctx context.Context, path string, schedule SnapshotSchedule) error {
+	found, err := c.listSeries(ctx, path)
+	if err == nil && schedule != (SnapshotSchedule{}) {
+		found = found[:1]
+		if schedule.Interval < time.Second || schedule.RetainedCount < 1 || schedule.RetainedCount > math.MaxInt32 {
+			err = fmt.Errorf("%w: the interval is %s and the count is %d, expected at least 1s and 1",
+				syscall.EINVAL, schedule.Interval, schedule.RetainedCount)
+		} else {
+			_, err = c.resolveProjectRoot(ctx, path)
+		}
+	}
+	record := &snapshotpb.Schedule{
+		IntervalNs: int64(schedule.Interval), RetainedCount: uint32(schedule.RetainedCount),
+		IsShared: schedule.IsShared,
+	}
+	for _, series := range found {
+		if err == nil {
+			err = snapshot.NewStore(c.core).SetSchedule(ctx, series.Directory, pathpkg.Join("/", path), record)
+		}
+	}
+	return wrapPathError("snapshot", path, err)
+}
+
+// SnapshotRunResult counts what RunSnapshotSchedules did.
+type SnapshotRunResult = snapshot.RunResult
+
+// RunSnapshotSchedules creates the snapshots that are due, and deletes the expired ones.
+// It needs an administrator's credentials.
+func (c *Client) RunSnapshotSchedules(ctx context.Context) (SnapshotRunResult, error) {
+	return snapshot.NewStore(c.core).RunSchedules(ctx)
+}
+
+// GetCore is for Vulcan's own commands. It returns the session of c, which checks no permissions.
+func GetCore(c *Client) *fsclient.Client { return c.core }

@@ -1,0 +1,97 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
+)
+
+// SetSchedule replaces the schedule of a directory.
+func (s *Store) SetSchedule(ctx context.Context, directory uint64, path string, schedule *snapshotpb.Schedule) error {
+	return s.updateSeries(ctx, directory, func(update *snapshotpb.Update) {
+		update.Path, update.Action = []byte(path), &snapshotpb.Update_SetSchedule{SetSchedule: schedule}
+	})
+}
+
+// RunResult counts the snapshots that RunSchedules created and deleted.
+type RunResult struct {
+	CreatedCount int `json:"created_count"`
+	DeletedCount int `json:"deleted_count"`
+}
+
+// RunSchedules creates the snapshots that are due from one cut, and deletes the expired ones.
+// The failure of one series does not stop the others.
+func (s *Store) RunSchedules(ctx context.Context) (result RunResult, _ error) {
+	all, err := snapshottree.ListAllSeries(ctx, s.core.Control)
+	if err != nil {
+		return result, err
+	}
+	all = slices.DeleteFunc(all, func(series *snapshotpb.Series) bool { return series.Schedule.GetIntervalNs() == 0 })
+	var failures []error
+	if due := listDueRequests(all, time.Unix(0, s.core.Clock.Now())); len(due) > 0 {
+		err = s.useCut(ctx, func(cut *Cut) (retryErr error) {
+			due = slices.DeleteFunc(due, func(request Request) bool {
+				switch _, err := s.createFromCut(ctx, cut, request); {
+				case isRetryable(err):
+					retryErr = fmt.Errorf("snapshot %q: %w", request.Path, err)
+					return false
+				case err == nil:
+					result.CreatedCount++
+				case !errors.Is(err, syscall.EEXIST):
+					failures = append(failures, fmt.Errorf("snapshot %q: %w", request.Path, err))
+				}
+				return true
+			})
+			return retryErr
+		})
+		failures = append(failures, err)
+	}
+	for _, series := range all {
+		deletedCount, err := s.deleteExpiredSnapshots(ctx, series.Directory)
+		if result.DeletedCount += deletedCount; err != nil {
+			failures = append(failures, fmt.Errorf("expire the snapshots of %q: %w", series.Path, err))
+		}
+	}
+	return result, errors.Join(failures...)
+}
+
+// listDueRequests names each snapshot after the start of its interval, which makes reruns idempotent.
+func listDueRequests(scheduled []*snapshotpb.Series, now time.Time) (due []Request) {
+	for _, series := range scheduled {
+		start := now.UTC().Truncate(time.Duration(series.Schedule.IntervalNs))
+		if name := "auto-" + start.Format("20060102T150405Z"); series.FindSnapshot(name) == nil {
+			due = append(due, Request{
+				Directory: series.Directory, Path: string(series.Path), Name: name,
+				IsShared: series.Schedule.IsShared, IsScheduled: true,
+			})
+		}
+	}
+	return due
+}
+
+func (s *Store) deleteExpiredSnapshots(ctx context.Context, directory uint64) (deletedCount int, _ error) {
+	series, err := s.ReadSeries(ctx, directory)
+	if err != nil || series.Schedule.GetIntervalNs() == 0 {
+		return 0, err
+	}
+	var names []string
+	for _, snapshot := range series.Snapshots {
+		if snapshot.IsScheduled {
+			names = append(names, snapshot.Name)
+		}
+	}
+	expiredCount := len(names) - int(series.Schedule.RetainedCount)
+	if expiredCount <= 0 {
+		return 0, nil
+	}
+	if err := s.DeleteSnapshots(ctx, directory, names[:expiredCount]...); err != nil {
+		return 0, err
+	}
+	return expiredCount, nil
+}
