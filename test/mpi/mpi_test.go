@@ -106,7 +106,6 @@ func TestRanksWriteAnExistingFile(t *testing.T) {
 			}
 		}
 	}
-	// A rank whose chunk covered all of the old file would be a rewriter.
 	for _, oldSize := range []int{outputBytes / 3, outputBytes / 2, outputBytes, 2 * outputBytes} {
 		runJobTest(t, cluster, components[0], "copy", requireRightFileOrError(oldSize))
 	}
@@ -118,11 +117,16 @@ func TestRanksWriteAnExistingFile(t *testing.T) {
 		require.NoError(j, j.writeFile())
 		require.NoError(j, j.checkFile())
 	})
-	for _, workload := range []string{"raw", "hdf5"} {
-		runJobTest(t, cluster, components[0], workload, func(j job) {
-			j.saveOldFile(outputBytes)
+	expectLostWrites := func(oldSize int) func(job) {
+		return func(j job) {
+			j.saveOldFile(oldSize)
 			knownbug.ExpectFailure(j.T, "mpi-existing-file", j.writeFile() == nil && j.checkFile() != nil,
 				"the job succeeds, but the file lacks the writes of one mount")
-		})
+		}
 	}
+	for _, workload := range []string{"raw", "hdf5"} {
+		runJobTest(t, cluster, components[0], workload, expectLostWrites(outputBytes))
+	}
+	// The chunk of rank 0 covers all of the old file, so that rank is a rewriter.
+	runJobTest(t, cluster, components[0], "copy+reverse", expectLostWrites(1000))
 }

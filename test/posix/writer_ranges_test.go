@@ -24,6 +24,7 @@ func TestWritersOfOneMount(t *testing.T) {
 		testClosedOpenLeavesNoRangesInMapping,
 		testLaterOpenOwnsNoStoresOfAnEndedMapping,
 		testMappedRewriteStaysWholeAfterAnotherOpenCloses,
+		testMsyncWithinAnInterruptedRewriteMixesNoVersions,
 	)
 }
 
@@ -193,10 +194,8 @@ wait_for_resume()`)
 	require.Equal(t, "AB", strings.ReplaceAll(loadFile(t, b), ".", ""))
 }
 
-func testMappedRewriteStaysWholeAfterAnotherOpenCloses(t *testing.T, f fixture) {
-	a, b := f.getPaths("file")
-	saveFile(t, a, strings.Repeat(".", 3*os.Getpagesize()))
-	startSteppedProgram(t, f.a, `
+// interruptedMappedRewrite saves a store to the first of three pages, and then another open's writes to pages 0 and 2.
+const interruptedMappedRewrite = `
 mapping, idle = mmap.mmap(os.open("file", os.O_RDWR), 0), os.open("file", os.O_RDWR)
 def store_byte(page):
     mapping[page * mmap.PAGESIZE] = ord("M")
@@ -207,8 +206,31 @@ os.close(idle)
 writer = os.open("file", os.O_WRONLY)
 for page in 0, 2:
     os.pwrite(writer, b"W", page * mmap.PAGESIZE)
-os.close(writer)
+os.close(writer)`
+
+func testMappedRewriteStaysWholeAfterAnotherOpenCloses(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, strings.Repeat(".", 3*os.Getpagesize()))
+	startSteppedProgram(t, f.a, interruptedMappedRewrite+`
 mapping[mmap.PAGESIZE] = ord("M")
 store_byte(2)`).waitForExit()
 	require.Equal(t, "MMM", strings.ReplaceAll(loadFile(t, b), ".", ""))
+}
+
+// After page 1 the mapping is not yet a rewriter, so its msync may neither merge with nor undo the other save.
+func testMsyncWithinAnInterruptedRewriteMixesNoVersions(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, strings.Repeat(".", 3*os.Getpagesize()))
+	program := startSteppedProgram(t, f.a, interruptedMappedRewrite+`
+import errno
+for page in 1, 2:
+    try:
+        store_byte(page)
+        send_line("saved")
+    except OSError as error:
+        send_line(errno.errorcode[error.errno])`)
+	program.requireLine("EIO")
+	program.requireLine("EIO")
+	program.waitForExit()
+	require.Equal(t, "WW", strings.ReplaceAll(loadFile(t, b), ".", ""))
 }

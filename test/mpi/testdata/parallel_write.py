@@ -62,8 +62,15 @@ def copy_chunks(world, path, options):
         os.pwrite(descriptor, row, index * row.nbytes)
     if world.rank == world.size - 1:
         os.ftruncate(descriptor, ROUND_COUNT * world.size * row.nbytes)
+    # With "reverse", the ranks save in descending order, after all have written.
+    if "reverse" in options:
+        world.Barrier()
+        if world.rank < world.size - 1:
+            world.recv(source=world.rank + 1)
     os.fsync(descriptor)
     os.close(descriptor)
+    if "reverse" in options and world.rank > 0:
+        world.send(None, dest=world.rank - 1)
 
 
 def check_file(path, options, rank_count):
