@@ -19,3 +19,8 @@
    writes of one transaction can be a prefix of those of another.
 4. The mount would therefore have to save every write. A failure after the first then leaves half a transaction in the saved version, with
    no journal to undo it. That trades a lost commit, for which the program has waived durability, for a corrupt database.
+
+A second model checked the proof against `dotlockUnlock` and with `strace` of SQLite 3.40.1. In both modes the `rmdir` directly follows the
+last `pwrite`, and on a local disk `COMMIT` succeeded after that `rmdir` gave `ENOTEMPTY`. The proof holds for an error result. It omits that
+the `rmdir` could block until the save succeeds, which reports nothing, and never ends after a permanent failure. Reserving space in each
+`pwrite` would cover full disks, but not an outage that begins after the last one.

@@ -19,4 +19,10 @@ In `fs/fuse/file.c` of Linux 6.12, `fuse_page_mkwrite` sends no request. `fuse_f
 dirty pages of all processes, and then sends FLUSH. Both runs therefore send the same WRITE and the same FLUSH. An error would likewise
 fail the `close` in every forked child of a program with a dirty mapping. No store is lost: the opener's `close` saves it.
 
-A second model checked the proof against `fs/fuse` of Linux 6.12, but not against `mm`.
+A second model checked the proof against `fs/fuse` of Linux 6.12, and a third against `mm`. The proof had omitted the page tables,
+which do differ between the runs, but it holds:
+
+- `folio_clear_dirty_for_io` calls `folio_mkclean`, which clears the dirty bit in every process before the WRITE is sent.
+- `smaps` counts a page as dirty if its folio is, whoever has stored to it.
+- `pagemap` reports all pages of a new mapping as soft-dirty (`VM_SOFTDIRTY`), unless someone writes to `clear_refs` between the `mmap` and
+  the store. If the page is cached, the mount gets no request in that interval.

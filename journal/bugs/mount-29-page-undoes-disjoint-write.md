@@ -46,4 +46,6 @@ The later save now gives `EIO`, unless it has overwritten the whole file (`TestM
 What remains is a mapping that has stored to every page, beside a write-only open. Program B above is then a rewriter, whose save must
 succeed, and by the table above program A sends the same requests. `TestMappedMerges/StoreToEveryPageIsARewrite` has A.
 
-A second model checked the proof against `fs/fuse` of Linux 6.12, but not against `mm`.
+A second model checked the proof against `fs/fuse` of Linux 6.12, and a third against `mm`: it holds. `do_shared_fault` and
+`wp_page_shared` call only `fault` and `page_mkwrite`, before the store executes, and `fault_dirty_shared_page` marks the whole folio.
+`folio_clear_dirty_for_io` write-protects it again only at a writeback, which need not occur between two stores.

@@ -32,4 +32,6 @@ background. So `munmap` returns while the mount is paused, and no other machine 
 that waited or failed in the first case would do so in the second, where it must return the saved version. No `close` or `fsync` has
 confirmed the stores, and they are saved when the mount resumes.
 
-A second model checked the proof against `fs/fuse` of Linux 6.12, but not against `mm`.
+A second model checked the proof against `fs/fuse` of Linux 6.12, and a third against `mm`: it holds. `remove_vma` calls only
+`vma_close` and `fput`, and neither returns an error. Dirty pages do not delay `munmap` on 6.12 either, because their writeback ends once they
+are copied. `fuse_file_release` waits for RELEASE only with `auto_submounts`, which only virtiofs sets.

@@ -21,3 +21,6 @@
 - **Final fix:** An empty cluster accepts them. A restore revokes all those joins before it loads any data, and refuses further ones.
 - **Limit:** A join under a real machine's name and role gets that name revoked. Emptying the nodes again before the restore erases the record of a join.
 - **Tests:** `TestRevokedTokenCannotJoinBeforeARestore`, `TestRevokedOfflineTokenGivesNoAccessToRestoredFiles`, `TestOfflineTokensJoinANewCluster`.
+- **Review** by another model, against `checkTokenOrigin`, `revokeOfflineJoins` and `GenerateTokenName`: the code matches the final fix, and the
+  argument holds. Such a token has no origin, and in both histories the nodes have no record of it. The argument has two premises: tokens
+  from before the first start must work, and the replacement nodes get no input that a new cluster lacks. It is not a limit of the platform.

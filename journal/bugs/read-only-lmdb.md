@@ -20,14 +20,27 @@ identifies LMDB.
 
 ## Proof of impossibility
 
-This concerns an unmarked directory, and a mount that does not identify the program.
+This concerns an unmarked directory, and a mount that does not identify the program. The calls are from `strace` of LMDB 0.9.24.
 
-1. With `MDB_RDONLY`, LMDB's first call on the environment is `open("data.mdb", O_RDONLY)`. The requests equal those of `cat`.
-2. The reply fixes the inode: `do_dentry_open` sets `f_mapping`, and `fuse_file_mmap` sends no request. So all such opens of a version
-   either share the writer's pages or do not.
-3. If they do, `cat` mixes two versions, which the guarantee of whole versions forbids.
-4. If they do not, the mount must replace the reader's pages. That is possible only if each plain reader of any file that may be an LMDB
-   database has its own inode, so that a machine's jobs no longer share the page cache of a reference file. And with `MDB_WRITEMAP` and
-   `MDB_NOSYNC` neither the commit nor the read transaction makes a system call, so no request marks the time for it.
+1. With `MDB_RDONLY | MDB_NOLOCK`, the calls on the file are `open(O_RDONLY)`, `fstatfs`, two `pread` and `mmap(PROT_READ, MAP_SHARED)`.
+   A read transaction makes no system call. Without `MDB_NOLOCK` the calls on the data file are the same.
+2. Let program A be that reader, and let program B make the same calls to copy the file from its mapping. Both load the meta pages, a
+   writer saves a commit, and both load them again: A for a new transaction, and B for the rest of its copy.
+3. `fuse_file_mmap` sends no request, and `filemap_fault` sends at most a READ of whole pages. So the mount gets the same requests from
+   both, and must give both one result.
+4. The new bytes give B a mix of two versions. An error is `SIGBUS`, and kills B, which is promised the version of its open. Only the old
+   bytes remain, so A misses the commit.
 
-A second model found that this proves impossibility only for `MDB_WRITEMAP` with `MDB_NOSYNC`. Otherwise it shows a cost.
+This needs no assumption about the writer's flags, which a second model had found missing from an earlier proof. No other model has checked it.
+
+## What the proof does not cover
+
+Without `MDB_NOLOCK` the reader then opens the lock file, by which `checkLMDBReader` identifies it. For that reader the bug is open by a
+decision. None of these options was built:
+
+| Option | Cost |
+| --- | --- |
+| Fail the open of the lock file with another error than `EROFS` | Every `mdb_stat`, and every job that reads a finished database, fails |
+| Let readers and writers exclude each other | `mdb_stat` and `mdb_copy` fail beside a writer, or make it fail, although they get the right result today. At its open, a reader does not say whether it will begin a second transaction |
+| Fail the reader's page faults after a commit | `SIGBUS` in a running transaction, and in every `cp` or mapping that shares the kernel inode |
+| Replace the reader's pages at each commit | The open of the data file precedes that of the lock file, and fixes the inode. So each reader of a possible database needs its own inode and page cache. Commits with `MDB_WRITEMAP` and `MDB_NOSYNC` send no request, and are still missed |
