@@ -62,3 +62,13 @@ func testMoveOntoItselfFromANestedMountOrInAContainer(t *testing.T, f fixture) {
 		(cd "$1"; mv links/absolute/file . 2>&1 | grep -q busy)
 		cat "$1/file"`, f.a, f.b))
 }
+
+func TestMoveOntoItselfFromAPausedMountIsRefused(t *testing.T) {
+	f := newFixture(t, startCluster(t))
+	saveFile(t, f.a+"/file", "saved")
+	runWhilePaused(t, f, 1, func() {
+		output := runShell(t, f.a, `! python3 -c 'import os; os.stat("file"); os.unlink("file")' "$1/file" 2>&1`, f.b)
+		require.Contains(t, output, "Device or resource busy")
+	})
+	require.Equal(t, "saved", loadFile(t, f.a+"/file"))
+}
