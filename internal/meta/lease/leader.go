@@ -51,6 +51,8 @@ type Leader struct {
 	options Options
 	// predecessorExpiry is when the short leases of all earlier terms have expired.
 	predecessorExpiry time.Duration
+	// readerReturnTime is when the open readers of earlier terms have had time to take new leases.
+	readerReturnTime  time.Duration
 	inherited         inheritedLongLeases
 	activeHolderCount atomic.Int32
 	transfer          plannedTransfer
@@ -71,6 +73,9 @@ func NewLeader(options Options) *Leader {
 	if l.isFormatSupported() {
 		duration := time.Duration(options.Machine.GetShardRecord().LeaseDurationNs)
 		l.predecessorExpiry = options.Runtime.ReadMonotonicClock() + duration
+		if l.readerReturnTime = l.predecessorExpiry; 0 < duration && duration < l.duration {
+			l.readerReturnTime += min(l.duration-duration, readerRenewalDelay)
+		}
 		l.inherited = l.findInheritedLongLeases()
 	}
 	return l

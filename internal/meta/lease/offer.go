@@ -170,6 +170,8 @@ func (l *Leader) grantValues(
 		return update
 	}
 	h.expiry, update.DurationNs = max(h.expiry, now+l.grantedDuration), int64(l.grantedDuration)
+	// An open reader renews a shortened lease only after its expiry, and commits must still wait for that reader.
+	h.longExpiry = max(h.longExpiry, now+l.duration)
 	if duration := LongDurationFactor * l.duration; l.stableCtimeNs != 0 {
 		h.longExpiry, update.LongDurationNs, update.StableCtimeNs = now+duration, int64(duration), l.stableCtimeNs
 	}

@@ -23,6 +23,9 @@ import (
 // anonymousHolder stands for the readers that name no holder.
 const anonymousHolder HolderID = math.MaxUint64
 
+// readerRenewalDelay exceeds the interval at which a mount checks the leases of its open files.
+const readerRenewalDelay = 350 * time.Millisecond
+
 // readTimes has the latest read of a file, and the latest by any other holder than that one's.
 type readTimes struct {
 	latestHolder            HolderID
@@ -176,7 +179,7 @@ func (l *Leader) settleModifyTime(r *revocation, command *shardpb.Command) *shar
 	mayBeRead := r.hasUnknownReader || r.readerRecord.readTimes.getLatestExcept(r.requester) > mtimeNs ||
 		slices.ContainsFunc(r.queries, isUnanswered) ||
 		len(r.queries) > 0 && time.Duration(l.runtime.Now()-mtimeNs) > leasepb.ReadRetention ||
-		l.toMonotonicTime(mtimeNs) < max(l.predecessorExpiry, l.inherited.expiry)
+		l.toMonotonicTime(mtimeNs) < max(l.readerReturnTime, l.inherited.expiry)
 	l.mu.Unlock()
 	if mayBeRead || l.mayHaveUnreportedReads(ids.Inode(getCommit(command).Inode), mtimeNs) {
 		command = command.CloneVT()
@@ -197,10 +200,14 @@ func getCommit(command *shardpb.Command) *namespacepb.Commit {
 // announceGrowth runs after a commit whose result is state. If that extends an earlier version, it returns
 // when the other mounts' readers see it, or after one lease duration. After an error the client repeats the
 // commit, which announces its logged result again.
-func (t *table) announceGrowth(ctx context.Context, requester HolderID, state *namespacepb.InodeState) error {
+func (l *Leader) announceGrowth(ctx context.Context, requester HolderID, state *namespacepb.InodeState) error {
 	if state.GetVersion().GetExtendsFrom() == state.GetVersion().GetNumber() {
 		return nil
 	}
+	if err := l.waitUntil(ctx, l.readerReturnTime); err != nil {
+		return err
+	}
+	t := &l.table
 	r := revocation{table: t, awaitsReaders: true}
 	t.mu.Lock()
 	if record := t.records[leasepb.MakeReaderKey(ids.Inode(state.Attributes.GetInode()))]; record != nil {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/version"
@@ -24,7 +25,7 @@ func TestN5PlannedTransferLeavesNoLongLease(t *testing.T) {
 	}
 	require.Equal(t, longDuration+time.Second, f.cluster.ReadMonotonicClock()-start)
 	f.startTerm()
-	require.Equal(t, transferDuration, f.measureMutation(commit))
+	require.Equal(t, transferDuration+350*time.Millisecond, f.measureMutation(commit))
 }
 
 // extendLeases returns the duration of the holder's short leases.
@@ -61,4 +62,23 @@ func TestN5AbandonedTransferRestoresTheLoggedDuration(t *testing.T) {
 	require.Equal(t, lease.DefaultDuration, f.extendLeases(1))
 	f.startTerm()
 	require.Equal(t, lease.DefaultDuration, f.measureMutation(newCreate("file")))
+}
+
+func TestAppendWaitsForReadersWhoseShortenedLeasesHaveExpired(t *testing.T) {
+	const readerMaintenanceInterval = 250 * time.Millisecond
+	for _, isTransferred := range []bool{false, true} {
+		f := newFixture(t, version.NewestFormat)
+		file := f.client.CreateFile(root, "file")
+		f.PrepareTransfer()
+		require.NoError(t, f.RunMaintenance(t.Context()))
+		_, err := f.GetInode(f.cluster.Shards[0].NewReader(),
+			&namespacepb.GetInodeRequest{Inode: file, Lease: &namespacepb.LeaseRequest{Holder: 1, ReadTimeNs: 1}})
+		require.NoError(t, err)
+		if isTransferred {
+			f.startTerm()
+		}
+		f.cluster.AdvanceClock(transferDuration)
+		commit := &namespacepb.Commit{Inode: file, Mode: namespacepb.CommitMode_COMMIT_MODE_APPEND, Size: 1}
+		assert.Greater(t, f.measureMutation(commit), readerMaintenanceInterval, "isTransferred=%t", isTransferred)
+	}
 }
