@@ -22,4 +22,9 @@ taken that length before the other mount's save. A shorter version then raises `
 that is no version. An error would fail a program that has mapped the file before that save, and sends the same READ. The version of the
 open is whole, and the promise to see a save covers only later opens.
 
-A second model checked the proof against `fs/fuse` of Linux 6.12, but not against `mm`.
+A second model checked the proof against `fs/fuse` of Linux 6.12, and a third against `mm`: it holds for mappings. `mm/mmap.c` reads
+neither the size nor other attributes, and `S_NOATIME` disables `file_accessed`. `filemap_fault` raises `SIGBUS` only for pages wholly beyond
+the end. That check left two gaps:
+
+- The proof does not cover `sendfile`, which the expected failure uses. It fixes no mapping's length, and can return a short count.
+- The move to a longer version that the mount already knew seems to allow the prefix that the proof rejects. That was not tested.
