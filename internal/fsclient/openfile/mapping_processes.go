@@ -53,7 +53,7 @@ func (h *Handle) getMappingProcessLocked() procfs.ThreadID {
 // detectKilledMapper runs during a writeback through h, and records whether the user of its mappings is killed.
 func (h *Handle) detectKilledMapper() {
 	f := h.file
-	isKilled := procfs.IsKilled(evaluate(f, h.getMappingProcessLocked))
+	isKilled := isKilledMapper(evaluate(f, h.getMappingProcessLocked))
 	// A parent that terminates its process pool still has the mapping, and will end it normally.
 	isMappedByOpener := isKilled && f.mayBeMappedBy(h.openerProcess)
 	f.mu.Lock()
@@ -64,12 +64,17 @@ func (h *Handle) detectKilledMapper() {
 	}
 }
 
-// isMappingKilled reports whether a signal has ended the opener of h, or the only known user of its mappings. It
-// misses a process that was reaped before its writeback, for whose save lookups then wait without a deadline.
+// isMappingKilled reports whether a signal has ended the opener of h, or the only known user of its mappings. If
+// the exit status is unknown, lookups wait for the save without a deadline, as after a normal exit.
 func (h *Handle) isMappingKilled() bool {
 	h.file.mu.Lock()
 	processes := h.view.mapping.processes[h]
 	isOnlyUserKilled := processes != nil && processes.isUserKilled && !processes.hasSeveralUsers
 	h.file.mu.Unlock()
-	return isOnlyUserKilled || procfs.IsKilled(h.openerProcess)
+	return isOnlyUserKilled || isKilledMapper(h.openerProcess)
+}
+
+// isKilledMapper includes a process that was reaped before its writeback, which is possible before Linux 6.16.
+func isKilledMapper(process procfs.ThreadID) bool {
+	return procfs.IsKilled(process) || procfs.WasRecentlyKilled(process)
 }
