@@ -60,7 +60,10 @@ func StartExitMonitor() error {
 
 // receiveEventsLocked empties the socket's queue, and removes the expired entries of killTimes.
 func (m *exitMonitor) receiveEventsLocked() {
-	maps.DeleteFunc(m.killTimes, func(_ ThreadID, killTime time.Time) bool { return time.Since(killTime) > killRetention })
+	maps.DeleteFunc(m.killTimes, func(_ ThreadID,
+		killTime time.Time) bool {
+		return time.Since(killTime) > killRetention
+	})
 	var event exitEvent
 	buffer := make([]byte, binary.Size(event))
 	for {

@@ -59,7 +59,8 @@ type coordinator struct {
 func (d *Driver) Mutate(
 	ctx context.Context, request *namespacepb.MutateRequest, directorySlot *uint32,
 ) (*namespacepb.MutateResponse, error) {
-	return (&coordinator{Driver: d, request: request, directorySlot: directorySlot, backoff: d.newRetryTimer()}).run(ctx)
+	c := &coordinator{Driver: d, request: request, directorySlot: directorySlot, backoff: d.newRetryTimer()}
+	return c.run(ctx)
 }
 
 func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, error) {
