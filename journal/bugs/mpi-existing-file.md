@@ -22,3 +22,10 @@ Merging disjoint overwrites would cure the first case, and merging disjoint rewr
 competing writers that call `fsync` or write sparse files.
 
 Checked by a second model.
+
+## A hang of the test
+
+`TestRanksWriteAnExistingFile/ompio/copy` once timed out after its expected `EIO`. Two ranks had called `MPI_Abort` while the others finalized.
+A program that does only that, with no file and no mount, hung `mpirun` in 11 of 303 runs and crashed it in 22. The failing ranks
+of `copy` now finalize and exit with 1: 0 of 74 such runs hung or crashed. The MPI-IO workloads still abort, because their other ranks
+would wait in a collective call.

@@ -67,10 +67,19 @@ def copy_chunks(world, path, options):
         world.Barrier()
         if world.rank < world.size - 1:
             world.recv(source=world.rank + 1)
-    os.fsync(descriptor)
-    os.close(descriptor)
+    save_error = ""
+    try:
+        os.fsync(descriptor)
+        os.close(descriptor)
+    except OSError as error:
+        save_error = str(error)
     if "reverse" in options and world.rank > 0:
         world.send(None, dest=world.rank - 1)
+    if save_error:
+        # An exception would call MPI_Abort, which can hang mpirun while other ranks are in MPI_Finalize.
+        print(save_error, file=sys.stderr, flush=True)
+        MPI.Finalize()
+        sys.exit(1)
 
 
 def check_file(path, options, rank_count):
