@@ -34,7 +34,9 @@ order if the file remembers the size that they produce together.
 **A gateway's readers follow the same rule.** They share the appenders' working copy, and could read an append between its write and its save.
 
 **A save that would undo its mount's resize fails,** unless its own truncation is later. Applying the resize instead would publish a rewrite
-with holes or padding, which is no whole version.
+with holes or padding, which is no whole version. At first that included a truncation to 0, so `copytruncate` cost `job > log` all its later
+output. Before that, the job's next save had restored the rotated bytes. Now its unsaved extension merges onto the empty file. Removing the
+unsaved bytes too, as a local disk does, would lose them: logrotate's copy lacked them in every run.
 
 **A log may have bursts.** Text that is appended is saved every 30 s, whatever its size. Without `O_APPEND`, the limit of 1 MiB now applies to
 the growth in one interval, so a bulk output keeps blocks that do not depend on timing.

@@ -47,7 +47,8 @@ The client no longer undoes a local merge when another client's save overtakes i
   At first it then moved to the newest version, so a rewriter that called `fsync` after an unchanged header mixed two versions. It also dropped a
   write that restored the old bytes after the other save. Now it stays on its base, and its last write must precede the file's `ctime`.
   A write between two missed saves passed that check, as did one between a save and a `chmod`. So the writer must have missed exactly one
-  version, and also precede its `mtime`. History has the exact times, but may have dropped them.
+  version, and also precede its `mtime`. `touch` defeated that, so the write must also precede the base's replacement in the history.
+  If the history lacks the base, the save fails.
 - **An error is not always seen.** The assumption was that `EIO` from `close` makes a job fail. Open MPI drops it.
 
 ## Results

@@ -39,7 +39,8 @@ func countLogBytes(unsaved []byte, isAppend bool) int {
 }
 
 func (w *workingCopy) isLogLocked(previousSize int64) bool {
-	return w.failure == nil && isLog(w.status, w.hasSavableExtensionLocked(), previousSize)
+	isRotated := w.extendsEmptiedFileLocked() && (w.writesAtEnd || isExtensionVisible(w.status, w.savedID))
+	return w.failure == nil && isLog(w.status, isRotated || w.hasSavableExtensionLocked(), previousSize)
 }
 
 func (f *File) startLogSavesLocked(ctx context.Context, now time.Time) {

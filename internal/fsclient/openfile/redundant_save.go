@@ -1,10 +1,15 @@
 package openfile
 
-import "context"
+import (
+	"context"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
 
 // A save that has missed another client's version succeeds without a commit if its writes have changed no byte. That
 // is right only for writes before that version. A later one would have restored the old bytes on a local disk.
-// Only the time of the newest version is known, so a save that has missed several versions fails.
+// A save fails if it has missed several versions, or if the history no longer has its base.
 
 // precedesNewestVersion is filedata.SaveOptions.PrecedesNewest. The caller holds w.mu.
 func (w *workingCopy) precedesNewestVersion(ctx context.Context) bool {
@@ -13,6 +18,16 @@ func (w *workingCopy) precedesNewestVersion(ctx context.Context) bool {
 		// A later chmod, link or rename advances only the ctime.
 		return newest.Version.GetNumber() == w.status.Base.ID+1 && w.status.ModifyTime < newest.Attributes.MtimeNs &&
 			max(w.status.ModifyTime, w.pending.ctime) < newest.Attributes.CtimeNs
+	}) && w.precedesReplacementOfBase(ctx)
+}
+
+// precedesReplacementOfBase reports whether the history, whose times utimens cannot change, shows that the base of w
+// was still the newest version at its last write.
+func (w *workingCopy) precedesReplacementOfBase(ctx context.Context) bool {
+	status := w.writer.GetStatus()
+	versions, err := w.file.table.client.Meta.ListVersions(ctx, w.file.number)
+	return err == nil && slices.ContainsFunc(versions, func(retained *namespacepb.RetainedVersion) bool {
+		return retained.Number == status.Base.ID && status.ModifyTime < retained.ReplacedNs
 	})
 }
 

@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 )
@@ -14,27 +15,14 @@ import (
 // savedResize is a version that resizes have produced, with the value of File.editSequence after the last of them.
 type savedResize struct {
 	id, sequence uint64
+	isEmpty      bool
 }
 
 // checkDroppedResize fails w if its save would undo a resize that its mount has saved after the version baseID, and
 // that no later truncation of w supersedes. It follows the merges. The caller holds w.mu and File.saveMu.
 func (w *workingCopy) checkDroppedResize(baseID uint64) error {
 	f := w.file
-	isDropped := evaluate(f, func() bool {
-		resize, newest := f.order.lastResize, toVersion(f.newest)
-		isLater := func(truncation sequencedOffset) bool { return truncation.sequence > resize.sequence }
-		if f.table.cache == nil || resize.id != newest.ID || resize.id <= baseID ||
-			slices.ContainsFunc(w.footprint.truncations, isLater) {
-			return false
-		}
-		if w.status.Base.ID == newest.ID {
-			return w.edits.hasWrite && w.status.Size < newest.Size
-		}
-		// After another client's save, the shard merges or refuses the changes of all writers but rewriters.
-		_, decision := f.saves.findForeignRanges(new(footprint), baseID, newest.ID)
-		hasMissedOtherClient := decision == replaceMissedSaves
-		return !hasMissedOtherClient || len(w.footprint.truncations) > 0 && w.footprint.truncations[0].offset == 0
-	})
+	isDropped := evaluate(f, func() bool { return w.dropsResizeLocked(baseID) })
 	if !isDropped || w.findCoveringLocks() != nil { // The shard merges locked ranges.
 		return nil
 	}
@@ -45,6 +33,53 @@ func (w *workingCopy) checkDroppedResize(baseID uint64) error {
 	f.table.logger.Error("changes to a file cannot be saved",
 		"inode", f.number, "name", f.getEntry().name, "error", w.failure)
 	return w.failure
+}
+
+func (w *workingCopy) dropsResizeLocked(baseID uint64) bool {
+	f, truncations := w.file, w.footprint.truncations
+	resize, newest := f.order.lastResize, toVersion(f.newest)
+	isLater := func(truncation sequencedOffset) bool { return truncation.sequence > resize.sequence }
+	isSuperseded := resize.id != newest.ID && (resize.isEmpty || f.newest.Version.GetLastRewrite() > resize.id)
+	if f.table.cache == nil || resize.id <= baseID || isSuperseded || slices.ContainsFunc(truncations, isLater) {
+		return false
+	}
+	if w.status.Base.ID == newest.ID {
+		return w.edits.hasWrite && w.status.Size < newest.Size
+	}
+	baseSize, written := w.status.Base.Size, w.footprint.getWrittenRanges()
+	if len(truncations) > 0 && truncations[0].offset == 0 ||
+		baseSize > 0 && len(written) > 0 && written[0].Start == 0 && written[0].End >= baseSize {
+		return !resize.isEmpty // Both are rewrites then, of which the last save wins.
+	}
+	// After another client's save, the shard merges or refuses the changes of all writers but rewriters.
+	_, decision := f.saves.findForeignRanges(new(footprint), baseID, newest.ID)
+	return decision != replaceMissedSaves
+}
+
+// extendsEmptiedFileLocked reports whether w has only written beyond its base, which its mount has since emptied.
+func (w *workingCopy) extendsEmptiedFileLocked() bool {
+	f, resize := w.file, w.file.order.lastResize
+	return f.table.cache != nil && resize.isEmpty && resize.id == f.getNewestIDLocked() &&
+		w.status.Base.ID < resize.id && w.status.Dirty && w.isUsableLocked() && w.status.ExtendsBase && w.edits.hasWrite
+}
+
+// mergeOntoEmptiedFile lets a log without O_APPEND continue after a rotation. Its saved bytes become a hole. Its
+// unsaved ones stay, because the rotation may not have copied them. The caller holds w.mu and File.saveMu.
+func (w *workingCopy) mergeOntoEmptiedFile(ctx context.Context) error {
+	f := w.file
+	f.mu.Lock()
+	newest, isNeeded := f.newest, w.extendsEmptiedFileLocked()
+	f.mu.Unlock()
+	if !isNeeded {
+		return nil
+	}
+	if err := w.writer.MergeOnto(ctx, toVersion(newest), 0, nil, math.MaxInt64); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	w.recordNewBaseLocked(newest)
+	return nil
 }
 
 func (w *workingCopy) hasOnlyResizesLocked() bool {

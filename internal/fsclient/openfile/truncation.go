@@ -52,7 +52,7 @@ func (f *File) commitTruncation(
 		defer f.mu.Unlock()
 		f.observeLocked(state)
 		f.order.appendsAndResizes.addVersion(state.Version.GetNumber(), parentID)
-		f.order.resizedSize, f.order.lastResize = size, savedResize{state.Version.GetNumber(), sequence}
+		f.order.resizedSize, f.order.lastResize = size, savedResize{state.Version.GetNumber(), sequence, size == 0}
 		f.recordLocalSaveLocked(state.Version.GetNumber(), parentID, changes)
 	}
 	truncated = result.ToState()
