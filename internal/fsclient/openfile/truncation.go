@@ -14,6 +14,9 @@ func (f *File) Truncate(ctx context.Context, caller *namespacepb.Caller, size in
 	f.saveCompletedCallsOfOthers(ctx, nil, (*workingCopy).hasSavableAppendsLocked)
 	if !f.table.isGateway {
 		_, _, err := f.commitTruncation(ctx, caller, size)
+		if err == nil && f.catchUpAppendersAfterResize(ctx, nil) {
+			f.synchronizeOtherViews(ctx, requestView)
+		}
 		return err
 	}
 	defer f.synchronizeOtherViews(ctx, requestView)
