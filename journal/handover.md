@@ -56,6 +56,9 @@ The first pair ran at a load average of about 60.
 - A mount checks the leases of its open files every 250 ms, so a lease of 250 ms lapses. An append then returned before an open reader had
   the new size: seed 1511 of the scenario `readers`, one in 2,000. A commit now waits for such a reader as if its lease had the full duration.
   The successor gives readers 350 ms more to return, so a save that extends a file waits up to 0.6 s.
+- A review by a second model found that a successor of an earlier release lacks those 350 ms. Leases are therefore shortened only from
+  format 6, and a change waits the full second during a rolling upgrade. The clients' lease code is the same since 0.5.0: it takes each
+  duration from the reply, and never shortens an expiry. A successor logs the full duration before its first grant, so its death is safe.
 
 ## Planted bugs
 

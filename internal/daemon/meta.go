@@ -18,10 +18,11 @@ import (
 
 // RunMeta runs a metadata node until ctx ends or the node fails.
 func RunMeta(ctx context.Context, file *config.File) error {
+	auditBacklog := new(audit.Backlog)
 	for {
 		current, err := applyInheritedSettings(ctx, file)
 		if err == nil {
-			err = runMetaNode(ctx, current)
+			err = runMetaNode(ctx, current, auditBacklog)
 		}
 		if !errors.Is(err, errSettingsInherited) {
 			return err
@@ -29,7 +30,7 @@ func RunMeta(ctx context.Context, file *config.File) error {
 	}
 }
 
-func runMetaNode(parent context.Context, file *config.File) error {
+func runMetaNode(parent context.Context, file *config.File, auditBacklog *audit.Backlog) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	auditLog, err := audit.Open(logOutput, file.Meta.AuditLogFile)
@@ -37,6 +38,7 @@ func runMetaNode(parent context.Context, file *config.File) error {
 		return fmt.Errorf("meta.audit_log_file: %w", err)
 	}
 	defer auditLog.Close()
+	auditLog.UseBacklog(auditBacklog, file.Meta.Inherit)
 	err = runServer(ctx, file, pki.RoleMeta, func(p *process) (serverNode, error) {
 		p.endpoint.Server.SetAuditor(auditLog.RecordCall)
 		if err := p.persistRevocations(ctx); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"time"
 	"unicode/utf8"
@@ -11,6 +12,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
+
+func newChangeHandler(output io.Writer) slog.Handler {
+	return slog.NewJSONHandler(output, &slog.HandlerOptions{ReplaceAttr: renameBuiltIn})
+}
 
 // renameBuiltIn drops the level of a record, and names its message "operation".
 func renameBuiltIn(_ []string, attribute slog.Attr) slog.Attr {
@@ -37,7 +42,9 @@ func (l *Log) recordChange(call rpc.FinishedCall, request *namespacepb.MutateReq
 	if err := l.changes.Handle(context.Background(), record); err != nil {
 		l.reportLoss(err)
 	}
-	l.changeWriter.Flush()
+	if l.changeWriter != nil {
+		l.changeWriter.Flush()
+	}
 }
 
 // describeMutation returns no fields for a mutation that is not audited. response may be nil.

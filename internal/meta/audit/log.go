@@ -35,7 +35,7 @@ const (
 // Log writes the records of one node. It is safe for concurrent use.
 type Log struct {
 	commands *slog.Logger
-	// changes writes to changeFile through changeWriter. All are nil if the audit log is off.
+	// changes writes to changeFile through changeWriter, or to a Backlog. All are nil if the audit log is off.
 	changes      slog.Handler
 	changeFile   *os.File
 	changeWriter *logwriter.Writer
@@ -56,7 +56,7 @@ func Open(commandOutput io.Writer, changePath string) (*Log, error) {
 			return nil, err
 		}
 		log.changeFile, log.changeWriter = file, logwriter.New(file, writeTimeout, log.reportLoss)
-		log.changes = slog.NewJSONHandler(log.changeWriter, &slog.HandlerOptions{ReplaceAttr: renameBuiltIn})
+		log.changes = newChangeHandler(log.changeWriter)
 	}
 	return log, nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
@@ -45,9 +46,12 @@ func (l *Leader) mayHaveLongLeases() bool {
 	return l.options.Machine.GetShardRecord().GetLongLeases().GetDurationNs() != 0
 }
 
+// canShortenLoggedDuration is false before format 6: an older successor would not wait for the open
+// readers whose shortened leases have lapsed.
 func (l *Leader) canShortenLoggedDuration() bool {
-	logged := time.Duration(l.options.Machine.GetShardRecord().GetLeaseDurationNs())
-	return l.isFormatSupported() && logged > l.duration/transferDurationDivisor
+	shard := l.options.Machine.GetShardRecord()
+	return version.Format(shard.GetFormatVersion()) >= version.Format6 &&
+		time.Duration(shard.GetLeaseDurationNs()) > l.duration/transferDurationDivisor
 }
 
 // updateShortLeases shortens the leases for a pending transfer, and restores them after an abandoned one.

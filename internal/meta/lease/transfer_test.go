@@ -53,6 +53,16 @@ func TestN5TransferWaitsForFullLengthLeases(t *testing.T) {
 	}
 }
 
+func TestN5TransferToAnOlderReleaseKeepsTheLeaseDuration(t *testing.T) {
+	f := newFixture(t, version.Format5)
+	f.PrepareTransfer()
+	require.NoError(t, f.RunMaintenance(t.Context()))
+	require.True(t, f.PrepareTransfer())
+	require.Equal(t, lease.DefaultDuration, f.extendLeases(1))
+	f.startTerm()
+	require.Equal(t, lease.DefaultDuration, f.measureMutation(newCreate("file")))
+}
+
 func TestN5AbandonedTransferRestoresTheLoggedDuration(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
 	f.PrepareTransfer()
