@@ -17,9 +17,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-// tokenRecordTimeout is short, because a token can be created before the cluster runs.
-const tokenRecordTimeout = 3 * time.Second
-
 func init() { registerCommand(groupAdmin, newTokenCommand) }
 
 func newTokenCommand(options *globalOptions) *cobra.Command {
@@ -46,8 +43,7 @@ func newTokenCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			bootstrapID, recordErr := fetchBootstrapID(command.Context(), options)
-			token, err := createToken(options, arguments[0], scope, lifetime, bootstrapID)
+			token, err := createToken(command.Context(), options, arguments[0], scope, lifetime)
 			if err != nil {
 				return err
 			}
@@ -57,16 +53,6 @@ func newTokenCommand(options *globalOptions) *cobra.Command {
 			}
 			name, expiry := token.Identity.Name, token.Identity.GetExpiry()
 			result := map[string]any{"name": name, "expiry": expiry, "token": text}
-			if recordErr == nil {
-				recordErr = recordToken(command.Context(), options, token)
-			}
-			if recordErr != nil && options.json {
-				result["record_error"] = formatError(recordErr)
-			} else if recordErr != nil {
-				fmt.Fprintf(os.Stderr, "%s is valid, but the cluster has not recorded it: %v\n", name, recordErr)
-				fmt.Fprintln(os.Stderr, "Until its storage nodes have registered, a restored cluster refuses "+
-					"such a token, and a new one refuses the roles meta and admin.")
-			}
 			return options.printResult(result, func(w io.Writer) {
 				fmt.Fprintf(os.Stderr, "%s expires at %s.\n", name, expiry.Format(time.RFC3339))
 				fmt.Fprintln(w, text)
@@ -101,36 +87,11 @@ func resolveProjects(ctx context.Context, options *globalOptions, paths []string
 	return projects, nil
 }
 
-func fetchBootstrapID(ctx context.Context, options *globalOptions) (bootstrapID string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, tokenRecordTimeout)
-	defer cancel()
-	err = options.useControlClient(ctx, func(control *controlclient.Client) error {
-		clusterMap, err := control.RefreshMap(ctx)
-		if err == nil {
-			bootstrapID = clusterMap.Record().GetBootstrapID()
-		}
-		return err
-	})
-	return bootstrapID, err
-}
-
-// recordToken puts the token's name into the cluster's certificate list and its creation into the log.
-func recordToken(ctx context.Context, options *globalOptions, token *enrollment.Token) error {
-	ctx, cancel := context.WithTimeout(ctx, tokenRecordTimeout)
-	defer cancel()
-	info := pki.CertificateInfo{Principal: token.Identity.Principal, Expiry: token.Identity.GetExpiry()}
-	request := &controlpb.RecordNamesRequest{
-		Certificates: []*controlpb.CertificateRecord{controlpb.NewCertificateRecord(info)},
-	}
-	return options.useControlClient(ctx, func(control *controlclient.Client) error {
-		_, err := controlclient.Call(ctx, control, controlpb.RecordNames, request)
-		return err
-	})
-}
-
+// createToken binds a token to the running cluster, and puts its name into the certificate list and its creation
+// into the log.
 func createToken(
-	options *globalOptions, roleName string, scope *pki.Scope, lifetime time.Duration, bootstrapID string,
-) (*enrollment.Token, error) {
+	ctx context.Context, options *globalOptions, roleName string, scope *pki.Scope, lifetime time.Duration,
+) (token *enrollment.Token, _ error) {
 	role, err := pki.ParseRole(roleName)
 	if err != nil {
 		return nil, err
@@ -146,5 +107,26 @@ func createToken(
 	if err != nil {
 		return nil, err
 	}
-	return enrollment.NewToken(authority, file.MetaAddresses, role, scope, lifetime, bootstrapID)
+	if err := enrollment.CheckTokenGrant(role, scope, lifetime); err != nil {
+		return nil, err
+	}
+	err = options.useControlClient(ctx, func(control *controlclient.Client) error {
+		clusterMap, err := control.RefreshMap(ctx)
+		if err != nil {
+			return err
+		}
+		bootstrapID := clusterMap.Record().GetBootstrapID()
+		if token, err = enrollment.NewToken(authority, file.MetaAddresses, role, scope, lifetime, bootstrapID); err != nil {
+			return err
+		}
+		info := pki.CertificateInfo{Principal: token.Identity.Principal, Expiry: token.Identity.GetExpiry()}
+		_, err = controlclient.Call(ctx, control, controlpb.RecordNames, &controlpb.RecordNamesRequest{
+			Certificates: []*controlpb.CertificateRecord{controlpb.NewCertificateRecord(info)},
+		})
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the metadata nodes must be running to create a token: %w", err)
+	}
+	return token, nil
 }

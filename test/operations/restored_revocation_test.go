@@ -50,7 +50,8 @@ func TestRevokedOfflineTokenGivesNoAccessToRestoredFiles(t *testing.T) {
 			require.ErrorContains(t, err, "revoked")
 		}
 	}
-	revokedPaths := []string{joinCluster(earlyToken, "early"), joinCluster(lateToken, "late")}
+	requireRefusal(earlyToken, lateToken, validToken)
+	revokedPaths := []string{f.joinAsEarlierRelease(earlyToken, "early"), f.joinAsEarlierRelease(lateToken, "late")}
 	f.RequireCommand("backup", "restore", backupPath)
 	for _, path := range revokedPaths {
 		require.Contains(t, f.RunCommand("ls", "/", "--config", path).Stderr, "revoked")
@@ -82,8 +83,7 @@ func TestJoinWithARevokedTokenRevokesNoOtherRole(t *testing.T) {
 	f := startSmallFixture(t)
 	token := f.createOfflineToken(pki.RoleClient)
 	backupPath := f.prepareRestoreWithRevokedTokens(token)
-	path, err := enrollment.Join(t.Context(), token, t.TempDir(), "storage0", config.File{})
-	require.NoError(t, err)
+	path := f.joinAsEarlierRelease(token, "storage0")
 	f.RequireCommand("backup", "restore", backupPath)
 	f.StartStoppedNodes()
 	f.requireHealthy()
@@ -92,19 +92,41 @@ func TestJoinWithARevokedTokenRevokesNoOtherRole(t *testing.T) {
 	require.Regexp(t, `storage0 +client +revoked`, f.RequireCommand("certificate", "list"))
 }
 
-func TestOfflineTokensJoinANewCluster(t *testing.T) {
+func TestTokenNeedsARunningCluster(t *testing.T) {
 	f := startSmallFixture(t)
 	require.NoError(t, f.KillNodes(f.Nodes))
-	tokens := []*enrollment.Token{f.createOfflineToken(pki.RoleClient), f.createOfflineToken(pki.RoleStorage)}
-	f.replaceMetadataNodes()
-	for _, token := range tokens {
-		name := "new-" + token.Identity.GrantedRole.String()
-		_, err := enrollment.Join(t.Context(), token, t.TempDir(), name, config.File{})
-		require.NoError(t, err)
-	}
+	result := f.RunCommand("token", "client")
+	require.NotZero(t, result.ExitCode)
+	require.Empty(t, result.Stdout)
+	require.Contains(t, result.Stderr, "the metadata nodes must be running")
 }
 
-// createOfflineToken returns the token that 'vulcan token' creates while the cluster does not answer.
+// joinAsEarlierRelease leaves the certificate and the record of a join that release 0.5.0 has admitted to an empty
+// cluster with token.
+func (f fixture) joinAsEarlierRelease(token *enrollment.Token, name string) (configPath string) {
+	file, err := config.Load(f.GetAdminConfigPath())
+	require.NoError(f.t, err)
+	authority, err := pki.LoadAuthority(file.AuthorityFile)
+	require.NoError(f.t, err)
+	principal := pki.Principal{Name: name, Role: token.Identity.GrantedRole}
+	member, err := enrollment.NewMember(authority, principal, config.File{MetaAddresses: file.MetaAddresses})
+	require.NoError(f.t, err)
+	configPath, err = member.Save(f.t.TempDir(), "client")
+	require.NoError(f.t, err)
+
+	endpoint, err := file.NewEndpoint()
+	require.NoError(f.t, err)
+	defer endpoint.Close()
+	control := controlclient.New(controlclient.Options{MetaAddresses: file.MetaAddresses, Endpoint: endpoint})
+	record := controlpb.NewCertificateRecord(pki.CertificateInfo{Principal: principal, Expiry: time.Now().Add(time.Hour)})
+	record.Token, record.UnverifiedTokens = token.Identity.Name, []string{token.Identity.Name}
+	_, err = controlclient.Call(f.t.Context(), control, controlpb.RecordNames,
+		&controlpb.RecordNamesRequest{Certificates: []*controlpb.CertificateRecord{record}})
+	require.NoError(f.t, err)
+	return configPath
+}
+
+// createOfflineToken returns the token that release 0.5.0 creates while the cluster does not answer.
 func (f fixture) createOfflineToken(role pki.Role) *enrollment.Token {
 	file, err := config.Load(f.GetAdminConfigPath())
 	require.NoError(f.t, err)
@@ -124,6 +146,7 @@ func TestRevokedTokenCannotJoinBeforeARestore(t *testing.T) {
 	offlineToken, tokens := f.createOfflineToken(pki.RoleClient), []*enrollment.Token{
 		f.createToken("client"), f.createToken("storage"), f.createToken("meta"), f.createToken("admin"),
 		f.createOfflineToken(pki.RoleMeta), f.createOfflineToken(pki.RoleAdmin),
+		f.createOfflineToken(pki.RoleClient), f.createOfflineToken(pki.RoleStorage),
 	}
 	backupPath := f.prepareRestoreWithRevokedTokens(append(tokens, offlineToken)...)
 	for _, token := range tokens {

@@ -30,20 +30,28 @@ type encodedToken struct {
 	Credentials   string   `json:"credentials"`
 }
 
+// CheckTokenGrant returns an error for the arguments that NewToken refuses.
+func CheckTokenGrant(role pki.Role, scope *pki.Scope, lifetime time.Duration) error {
+	if scope != nil && role != pki.RoleClient {
+		return fmt.Errorf("a token for the role %q cannot have a scope; only a client token can", role)
+	}
+	if role&pki.RoleAny == 0 {
+		return fmt.Errorf("a token cannot grant the role %q", role)
+	}
+	if lifetime <= 0 || lifetime > MaxTokenLifetime {
+		return fmt.Errorf("token lifetime %s is not between 0 and %s", lifetime, MaxTokenLifetime)
+	}
+	return nil
+}
+
 // NewToken creates a token that grants role within scope, which is nil for no limit.
 // bootstrapID is that of pki.GenerateTokenName.
 func NewToken(
 	authority *pki.Authority, metaAddresses []string, role pki.Role, scope *pki.Scope, lifetime time.Duration,
 	bootstrapID string,
 ) (*Token, error) {
-	if scope != nil && role != pki.RoleClient {
-		return nil, fmt.Errorf("a token for the role %q cannot have a scope; only a client token can", role)
-	}
-	if role&pki.RoleAny == 0 {
-		return nil, fmt.Errorf("a token cannot grant the role %q", role)
-	}
-	if lifetime <= 0 || lifetime > MaxTokenLifetime {
-		return nil, fmt.Errorf("token lifetime %s is not between 0 and %s", lifetime, MaxTokenLifetime)
+	if err := CheckTokenGrant(role, scope, lifetime); err != nil {
+		return nil, err
 	}
 	principal := pki.Principal{
 		Name: pki.GenerateTokenName(bootstrapID), Role: pki.RoleToken, GrantedRole: role,

@@ -120,20 +120,19 @@ func (l *leader) mayLackRevocations() bool {
 	return l.getMap().CheckUnused() == nil || len(l.listUnregisteredNodes()) > 0
 }
 
-// checkTokenOrigin refuses a join with a token that a lost cluster may have revoked. A token without an origin may
-// predate this cluster's first start. Until a restore begins, it admits the roles that revokeOfflineJoins can revoke.
+// checkTokenOrigin refuses a join with a token that a lost cluster may have revoked: any that does not name these
+// metadata nodes' bootstrap.
 func (l *leader) checkTokenOrigin(joining *controlpb.CertificateRecord) error {
-	current, origin := l.getMap(), pki.GetTokenOrigin(joining.Token)
-	isPrivileged := joining.Role == pki.RoleMeta.String() || joining.Role == pki.RoleAdmin.String()
-	hasRestoreBegun := current.GetRestoreAttempt() != 0 || current.GetReplacedClusterId() != ""
-	if !strings.HasPrefix(current.GetBootstrapID(), origin) || origin == "" && (isPrivileged || hasRestoreBegun) {
+	origin := pki.GetTokenOrigin(joining.Token)
+	if origin == "" || !strings.HasPrefix(l.getMap().GetBootstrapID(), origin) {
 		return fserr.New(fserr.Denied, "%s may have been revoked before these metadata nodes started empty; "+
 			"create another with 'vulcan token'", joining.Token)
 	}
 	return nil
 }
 
-// revokeOfflineJoins revokes whoever has joined the empty cluster with a token that has no origin.
+// revokeOfflineJoins revokes whoever an earlier release has admitted to the empty cluster with a token that has
+// no origin.
 func (l *leader) revokeOfflineJoins(ctx context.Context) error {
 	return l.revokeNamesAndJoins(ctx, nil, func(token string) bool { return pki.GetTokenOrigin(token) == "" })
 }

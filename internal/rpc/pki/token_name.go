@@ -13,13 +13,14 @@ const (
 )
 
 // GenerateTokenName returns the name of a new token. bootstrapID identifies the metadata
-// that would record its revocation, and is empty if the cluster does not answer.
+// that would record its revocation.
 func GenerateTokenName(bootstrapID string) string {
 	origin := bootstrapID[:min(len(bootstrapID), tokenNameOriginLength)]
 	return tokenNamePrefix + strings.ToLower(rand.Text()[:tokenNameIDLength]+origin)
 }
 
-// GetTokenOrigin returns a prefix of the bootstrapID with which name was generated, or "".
+// GetTokenOrigin returns a prefix of the bootstrapID with which name was generated. It is empty
+// for a token that an earlier release created without a running cluster.
 func GetTokenOrigin(name string) string {
 	return strings.ToUpper(name[min(len(name), len(tokenNamePrefix)+tokenNameIDLength):])
 }
