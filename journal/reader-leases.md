@@ -65,5 +65,5 @@ A reader key lasts as long as a long lease, but a new leader delays the appends 
 So after a failover in a large cluster, a reader can go untold for up to 6 s.
 
 A mount that is paused or cut off cannot be told, and an appender must not wait for it forever. A mount also requests no
-reader lease from an overloaded shard, whose followers then serve the reads. Both cases fall back to polling, and their reads
-do not affect the mtime. Nor do those of the Go API, or through a writable descriptor.
+reader lease from an overloaded shard, whose followers then serve the reads. Both cases fall back to polling.
+[prompt-save-mtime](bugs/prompt-save-mtime.md) has their effect on the mtime.

@@ -116,7 +116,8 @@ func createToken(
 			return err
 		}
 		bootstrapID := clusterMap.Record().GetBootstrapID()
-		if token, err = enrollment.NewToken(authority, file.MetaAddresses, role, scope, lifetime, bootstrapID); err != nil {
+		token, err = enrollment.NewToken(authority, file.MetaAddresses, role, scope, lifetime, bootstrapID)
+		if err != nil {
 			return err
 		}
 		info := pki.CertificateInfo{Principal: token.Identity.Principal, Expiry: token.Identity.GetExpiry()}

@@ -171,7 +171,8 @@ func (host *Host) recoverNode() (err error) {
 	host.node, err = core.NewNode(core.Options{
 		Address: options.Address, InitialMembers: options.InitialMembers, InitialGroups: options.InitialGroups,
 		StickyGroups: options.StickyGroups, PrepareTransfer: options.PrepareTransfer,
-		Fingerprint: fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
+		ObserveFollowerRead: options.ObserveFollowerRead,
+		Fingerprint:         fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
 		ForbidsBootstrap: options.ForbidsBootstrap, HighWaterMark: host.highWater.initial,
 		StartTimeMicroseconds: uint64(max(time.Now().UnixMicro(), 0)),
 		Random:                rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

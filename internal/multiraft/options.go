@@ -73,6 +73,8 @@ type Options struct {
 	// PrepareTransfer, if not nil, is called at each tick at which a healthy leader would transfer its
 	// leadership. The transfer starts when it returns true. It must not block.
 	PrepareTransfer func(ids.GroupID) (isReady bool)
+	// ObserveFollowerRead, if not nil, is called on a leader before it lets a follower serve reads. It must not block.
+	ObserveFollowerRead func(ids.GroupID)
 	// NewStateMachine is called at most once per group, when this node first
 	// has a replica of it, possibly before Open returns. It must not block or
 	// call Propose or ReadIndex.

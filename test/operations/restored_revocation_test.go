@@ -118,7 +118,8 @@ func (f fixture) joinAsEarlierRelease(token *enrollment.Token, name string) (con
 	require.NoError(f.t, err)
 	defer endpoint.Close()
 	control := controlclient.New(controlclient.Options{MetaAddresses: file.MetaAddresses, Endpoint: endpoint})
-	record := controlpb.NewCertificateRecord(pki.CertificateInfo{Principal: principal, Expiry: time.Now().Add(time.Hour)})
+	info := pki.CertificateInfo{Principal: principal, Expiry: time.Now().Add(time.Hour)}
+	record := controlpb.NewCertificateRecord(info)
 	record.Token, record.UnverifiedTokens = token.Identity.Name, []string{token.Identity.Name}
 	_, err = controlclient.Call(f.t.Context(), control, controlpb.RecordNames,
 		&controlpb.RecordNamesRequest{Certificates: []*controlpb.CertificateRecord{record}})

@@ -36,9 +36,6 @@ type readerTable struct {
 
 // AddReader records an open of inode for reading. Only a client with a lease release hook calls observe.
 func (c *Client) AddReader(inode ids.Inode, observe GrowthObserver) {
-	if !c.leases.AreLeasesEnabled() {
-		c.ReportUnleasedRead(inode)
-	}
 	t := &c.readers
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -52,9 +49,6 @@ func (c *Client) AddReader(inode ids.Inode, observe GrowthObserver) {
 
 // RemoveReader undoes one AddReader, whose last read was not after the cluster time closeTimeNs.
 func (c *Client) RemoveReader(inode ids.Inode, closeTimeNs int64) {
-	if !c.leases.AreLeasesEnabled() {
-		c.ReportUnleasedRead(inode)
-	}
 	t := &c.readers
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -30,9 +30,8 @@ func (l *Leader) Lookup(
 			o.addName(request.Lease, ids.Inode(request.Directory), request.Name)
 			o.addPopularSubtree(ids.Inode(request.Directory), l.options.PopularRequestCount)
 		})
-		if response.Lease == nil {
-			l.recordUnleasedRead(request.Lease, response.State.GetAttributes())
-		}
+		l.grantUnleasedTarget(request.Lease, response)
+		l.recordUnleasedRead(request.Lease, response.Lease, response.State.GetAttributes())
 	}
 	return response, err
 }
@@ -54,9 +53,6 @@ func (l *Leader) GetInode(
 			o.addInode(request.Lease, state.Attributes)
 		}
 	})
-	if update == nil {
-		l.recordUnleasedRead(request.Lease, state.Attributes)
-	}
 	if inode := ids.Inode(request.Inode); update != nil && request.Lease.ReadTimeNs != 0 {
 		// A commit between the first read and the grant has announced nothing to this holder.
 		l.grantReaderKey(request.Lease, inode, update)
@@ -64,6 +60,7 @@ func (l *Leader) GetInode(
 			return nil, err
 		}
 	}
+	l.recordUnleasedRead(request.Lease, update, state.Attributes)
 	return &namespacepb.GetInodeResponse{State: state, Lease: update}, nil
 }
 
@@ -95,6 +92,9 @@ func (l *Leader) GrantMutation(
 			o.addTarget(attributes, request.MaxContentsEntries)
 		}
 	})
+	if mutation.GetCreate() != nil { // It may have opened an existing file.
+		l.recordUnleasedRead(request, response.Lease, attributes)
+	}
 	response.Lease.CopyGrowthGrant(response.State)
 	return response
 }

@@ -19,6 +19,12 @@ import (
 //
 //   - Before a commit, to learn whether the previous version was read after the commit's last write.
 //   - After a commit has extended the file, to make those mounts give their kernels the new size.
+//
+// An open that starts after the write never depends on a report. It gets its version in one of three ways:
+//
+//   - From a lease, whose holder the leader queries.
+//   - From the leader without a lease, which recordUnleasedRead counts as a read.
+//   - From a follower, which first asks the leader for its commit index. That calls RecordUnknownReaders.
 
 // anonymousHolder stands for the readers that name no holder.
 const anonymousHolder HolderID = math.MaxUint64
@@ -62,28 +68,39 @@ func (t *table) grantReaderKey(request *namespacepb.LeaseRequest, inode ids.Inod
 	}
 }
 
-// RecordBusyHint notes that a client has been told that the leader is busy, and so reports no reads for a while.
-func (l *Leader) RecordBusyHint() {
+// RecordUnknownReaders notes that a client has been told that the leader is busy, or reads from a follower.
+// Such a client takes no reader leases for a while.
+func (l *Leader) RecordUnknownReaders() {
 	const reportDelay = time.Second
 	l.unreportedReadsEnd.Store(int64(l.runtime.ReadMonotonicClock() + leasepb.BusyHintDuration + reportDelay))
 }
 
-// mayHaveUnreportedReads reports whether a client may have read bytes of inode since writeTimeNs without a report.
-// An empty file has none, so new files keep the order of their writes, which an index and its data file need.
+// IsReadRecorded reports whether only the leader may return attributes, because it must know each reader.
+// That holds for empty files, so that new files keep the order of their writes on a busy shard too, which an index
+// and its data file need. attributes may be nil.
+func IsReadRecorded(attributes *namespacepb.Attributes) bool {
+	return attributes.GetType() == syscall.S_IFREG && attributes.Size == 0
+}
+
+// mayHaveUnreportedReads reports whether a client may have read inode since writeTimeNs without a record.
 func (l *Leader) mayHaveUnreportedReads(inode ids.Inode, writeTimeNs int64) bool {
 	end := time.Duration(l.unreportedReadsEnd.Load())
 	if l.duration != 0 && (end == 0 || l.toMonotonicTime(writeTimeNs) >= end) {
 		return false
 	}
 	stored, err := l.newReader().ReadInode(inode)
-	return err != nil || stored.GetAttributes().GetSize() > 0
+	return err != nil || !IsReadRecorded(stored.GetAttributes())
 }
 
-// recordUnleasedRead counts a client that gets attributes without any lease as a reader, because no query reaches it.
-// If leases are off, only its reports count. attributes may be nil.
-func (t *table) recordUnleasedRead(request *namespacepb.LeaseRequest, attributes *namespacepb.Attributes) {
-	isReportedSeparately := t.duration == 0 && request.GetReadTimeNs() == 0
-	if isReportedSeparately || attributes == nil || attributes.GetType() != syscall.S_IFREG {
+// recordUnleasedRead counts a client that gets the attributes of a file as a reader, unless update has a key by
+// which a query reaches it. update and attributes may be nil.
+func (t *table) recordUnleasedRead(
+	request *namespacepb.LeaseRequest, update *namespacepb.LeaseUpdate, attributes *namespacepb.Attributes,
+) {
+	isOnFile := func(grant *namespacepb.LeaseGrant) bool { return grant.Key.Inode == attributes.Inode }
+	// Without leases, mayHaveUnreportedReads covers the other files.
+	if attributes.GetType() != syscall.S_IFREG || t.duration == 0 && !IsReadRecorded(attributes) ||
+		slices.ContainsFunc(update.GetGrants(), isOnFile) {
 		return
 	}
 	t.mu.Lock()
@@ -94,9 +111,9 @@ func (t *table) recordUnleasedRead(request *namespacepb.LeaseRequest, attributes
 	t.retireLocked(record, now)
 }
 
-// GrantUnleasedTarget adds the reader key of a file to the response of a lookup whose name is contended. That
+// grantUnleasedTarget adds the reader key of a file to the response of a lookup whose name is contended. That
 // spares an open the request, and unlike a state key it does not delay the next replacement of the name.
-func (l *Leader) GrantUnleasedTarget(request *namespacepb.LeaseRequest, response *namespacepb.LookupResponse) {
+func (l *Leader) grantUnleasedTarget(request *namespacepb.LeaseRequest, response *namespacepb.LookupResponse) {
 	update, attributes := response.Lease, response.State.GetAttributes()
 	isEntry := func(grant *namespacepb.LeaseGrant) bool { return grant.Entry != nil }
 	if update == nil || attributes == nil || attributes.GetType() != syscall.S_IFREG ||

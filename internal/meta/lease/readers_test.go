@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
@@ -101,7 +102,7 @@ func TestTentativeMtimeIsDroppedAfterABusyHint(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
 	file := f.client.CreateFile(root, "file")
 	f.cluster.AdvanceClock(2 * lease.DefaultDuration)
-	f.RecordBusyHint()
+	f.RecordUnknownReaders()
 	f.cluster.AdvanceClock(leasepb.BusyHintDuration)
 	require.True(t, f.commitTentatively(file, f.cluster.Now()), "an empty file")
 	f.measureMutation(&namespacepb.Commit{Inode: file, Size: 1})
@@ -127,4 +128,50 @@ func TestTentativeMtimeIsDroppedWhileInheritedLongLeasesLast(t *testing.T) {
 	require.False(t, f.commitTentatively(file, f.cluster.Now()))
 	f.cluster.AdvanceClock(time.Second)
 	require.True(t, f.commitTentatively(file, f.cluster.Now()))
+}
+
+// No case sends a report, as if it were lost, late or omitted.
+func TestOpenWithoutALeaseCountsAsARead(t *testing.T) {
+	request := &namespacepb.LeaseRequest{Holder: 1}
+	opens := map[string]func(f *fixture, file uint64){
+		"GetInode": func(f *fixture, file uint64) { f.readAttributes(file, request) },
+		"Lookup": func(f *fixture, _ uint64) {
+			lookup := &namespacepb.LookupRequest{Directory: root, Name: []byte("file"), Lease: request}
+			_, err := f.Lookup(f.cluster.Shards[0].NewReader(), lookup)
+			require.NoError(f, err)
+		},
+		"Create": func(f *fixture, file uint64) {
+			state, err := f.cluster.Shards[0].NewReader().GetInode(ids.Inode(file))
+			require.NoError(f, err)
+			create := namespacetest.WrapOperation(&namespacepb.Create{Directory: root, Name: []byte("file")})
+			f.GrantMutation(request, create, &namespacepb.MutateResponse{State: state})
+		},
+	}
+	for name, openFile := range opens {
+		f := newFixture(t, version.NewestFormat)
+		f.cluster.Shards[0].LeaseDuration = 0
+		f.startTerm()
+		file := f.client.CreateFile(root, "file")
+		f.cluster.AdvanceClock(2 * lease.DefaultDuration)
+		writeTimeNs := f.cluster.Now()
+		f.cluster.AdvanceClock(time.Millisecond)
+		openFile(f, file)
+		require.False(t, f.commitTentatively(file, writeTimeNs), name)
+	}
+}
+
+func TestOpenWhoseLeaseIsRefusedCountsAsARead(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	file := f.client.CreateFile(root, "file")
+	f.cluster.AdvanceClock(2 * lease.DefaultDuration)
+	writeTimeNs := f.cluster.Now()
+	f.cluster.AdvanceClock(time.Millisecond)
+	// The state key is blocked while a change is being logged.
+	f.cluster.BeforePropose = func(*namespacetest.Shard, *shardpb.Command) error {
+		f.cluster.BeforePropose = nil
+		f.readAttributes(file, &namespacepb.LeaseRequest{Holder: 1})
+		return nil
+	}
+	f.measureMutation(&namespacepb.Commit{Inode: file})
+	require.False(t, f.commitTentatively(file, writeTimeNs))
 }

@@ -3,15 +3,27 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
+
+// errReadIsRecorded is the result of a followerRead for which lease.IsReadRecorded is true.
+var errReadIsRecorded = errors.New("the leader records the readers of this file")
+
+// ObserveFollowerRead implements the field of multiraft.Options.
+func (s *Service) ObserveFollowerRead(group ids.GroupID) {
+	if l, err := s.getLeaderForRecovery(group); err == nil {
+		l.Leases.RecordUnknownReaders()
+	}
+}
 
 // followerRead reads from a follower's state.
 type followerRead[Request, Response any] func(r *replica, request *Request) (*Response, error)
@@ -46,7 +58,7 @@ func registerVoterRead[Request, Response any, Pointer namespacepb.VoterRead[Requ
 	method.Handle(s.options.Endpoint.Server, withholdSplitStates[Request, Response, Pointer](serve))
 }
 
-// readOnFollower performs a linearizable read (N2). It leaves intents to the leader,
+// readOnFollower performs a linearizable read (N2). It leaves intents and empty files to the leader,
 // and inconsistent records too: a snapshot may replace the state during the read.
 func readOnFollower[Request, Response any](
 	ctx context.Context, r *replica, read followerRead[Request, Response], request *Request,
@@ -63,20 +75,27 @@ func readOnFollower[Request, Response any](
 		return nil, false, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call",
 			term, r.group.GetID())
 	}
-	needsLeader = namespace.IsIntentError(err) || fserr.Is(err, fserr.Corrupt)
+	needsLeader = namespace.IsIntentError(err) || fserr.Is(err, fserr.Corrupt) || errors.Is(err, errReadIsRecorded)
 	return response, needsLeader, convertTableDamage(err)
 }
 
 func (r *replica) lookupOnFollower(request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
 	response, err := r.NewReader(r.group.GetDB()).Lookup(request)
-	r.grantGrowth(response.GetState())
-	return response, err
+	return response, cmp.Or(err, r.finishFollowerRead(response.GetState()))
 }
 
 func (r *replica) getInodeOnFollower(request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, error) {
 	state, err := r.NewReader(r.group.GetDB()).GetInode(ids.Inode(request.Inode))
+	return &namespacepb.GetInodeResponse{State: state}, cmp.Or(err, r.finishFollowerRead(state))
+}
+
+// finishFollowerRead prepares state, which may be nil, for a response.
+func (r *replica) finishFollowerRead(state *namespacepb.InodeState) error {
+	if lease.IsReadRecorded(state.GetAttributes()) {
+		return errReadIsRecorded
+	}
 	r.grantGrowth(state)
-	return &namespacepb.GetInodeResponse{State: state}, err
+	return nil
 }
 
 func (r *replica) readDirectoryOnFollower(

@@ -35,7 +35,7 @@ func (l *leader) countRead() *namespacepb.ReadHints {
 	}
 	isBusy := rate.isBusy.Load()
 	if isBusy {
-		l.Leases.RecordBusyHint()
+		l.Leases.RecordUnknownReaders()
 	}
 	return &namespacepb.ReadHints{IsLeaderBusy: isBusy, SharesConfirmations: rate.isHigh.Load()}
 }

@@ -42,7 +42,6 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 	if err == nil {
 		l.grantGrowth(response.State)
 		response.Lease.CopyGrowthGrant(response.State)
-		l.Leases.GrantUnleasedTarget(request.Lease, response)
 	}
 	return response, err
 }

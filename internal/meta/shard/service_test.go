@@ -79,6 +79,7 @@ func startCluster(t *testing.T, placement shard.Placement, leaseDuration time.Du
 				LeaseDuration: c.leaseDuration, Logger: options.Logger,
 				LongLeases: lease.LongLeaseOptions{StablePeriod: time.Millisecond, MinHolderCount: 1},
 			})
+			options.ObserveFollowerRead = c.services[index].ObserveFollowerRead
 			options.NewStateMachine = func(group *multiraft.Group) multiraft.StateMachine {
 				return c.services[index].NewStateMachine(group)
 			}

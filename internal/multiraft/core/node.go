@@ -58,6 +58,8 @@ type Options struct {
 	StickyGroups []ids.GroupID
 	// PrepareTransfer, if not nil, delays a healthy leader's transfer until it returns true.
 	PrepareTransfer func(ids.GroupID) (isReady bool)
+	// ObserveFollowerRead, if not nil, is called on a leader before it lets a follower serve reads. It must not block.
+	ObserveFollowerRead func(ids.GroupID)
 	// Fingerprint changes when the data directory is copied.
 	Fingerprint string
 	// HighWaterMark is the last one that an earlier run stored, or the zero value.

@@ -158,6 +158,9 @@ func (r *replica) answerReadQuery(address string, query *multiraftpb.ReadRound) 
 		Group: query.Group, To: query.From, From: r.id, Term: query.Term, RoundId: query.RoundId,
 	}
 	if r.leadership != nil && r.hardState.term == query.Term {
+		if observe := r.node.options.ObserveFollowerRead; observe != nil {
+			observe(r.group.id)
+		}
 		confirmation.Commit = r.getReadableIndex()
 		r.releaseDeferredAppend(r.leadership.findFollower(query.From))
 	}
