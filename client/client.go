@@ -30,6 +30,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/incarnation"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -78,6 +79,12 @@ type Client struct {
 	isMountCall bool
 	// mountRoot is the top directory of the mount that received the call.
 	mountRoot ids.Inode
+	// reportCopyProgress is set by WithCopyProgress.
+	reportCopyProgress func(CopyResult)
+}
+
+func init() {
+	clientcore.Get = func(client any) *fsclient.Client { return client.(*Client).core }
 }
 
 // Connect opens a session as the user of the process. ctx limits only the opening.

@@ -11,9 +11,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
-	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
@@ -50,9 +51,15 @@ type SnapshotOptions struct {
 	ReportProgress func(inodeCount uint64)
 }
 
-// CreateSnapshot captures the directory at path at one instant. It needs an administrator's credentials.
+// CreateSnapshot captures the directory at path at one instant. The user must own it, or be root.
 func (c *Client) CreateSnapshot(ctx context.Context, path, name string, options SnapshotOptions) (Snapshot, error) {
-	root, err := c.resolveProjectRoot(ctx, path)
+	root, err := c.resolveOwnedDirectory(ctx, path)
+	seriesPath := pathpkg.Join("/", path)
+	if err == nil && c.isMountCall {
+		unconfined := c.WithUser(User{})
+		unconfined.root = pathRoot{inode: ids.RootInode}
+		seriesPath, err = unconfined.findDirectoryPath(ctx, root.state.GetInode())
+	}
 	if err == nil {
 		// A former directory at path may have the name.
 		if _, err = c.findSnapshot(ctx, path, name); err == nil {
@@ -66,13 +73,25 @@ func (c *Client) CreateSnapshot(ctx context.Context, path, name string, options 
 	}
 	directory := root.state.Attributes.Inode
 	record, err := snapshot.NewStore(c.core).CreateSnapshot(ctx, snapshot.Request{
-		Directory: directory, Path: pathpkg.Join("/", path), Name: name,
+		Directory: directory, Path: seriesPath, Name: name,
 		IsShared: options.IsShared, ReportProgress: options.ReportProgress,
 	})
 	if err != nil {
 		return Snapshot{}, wrapPathError("snapshot", path, err)
 	}
 	return newSnapshot(directory, record), nil
+}
+
+// resolveOwnedDirectory returns EPERM unless the user owns the directory at path, or is root.
+func (c *Client) resolveOwnedDirectory(ctx context.Context, path string) (treeNode, error) {
+	root, err := c.resolveProjectRoot(ctx, path)
+	if err != nil || c.caller.Uid == 0 {
+		return root, err
+	}
+	if owner := root.state.Attributes.Uid; owner != c.caller.Uid {
+		return root, fmt.Errorf("%w: the directory belongs to user %d, not to user %d", syscall.EPERM, owner, c.caller.Uid)
+	}
+	return root, c.caller.CheckAccess(root.state.Attributes, namespacepb.AccessExecute)
 }
 
 // listSeries returns the series of the directory at path. For root, those of former directories at path follow.
@@ -135,9 +154,16 @@ func (c *Client) findSnapshot(ctx context.Context, path, name string) (Snapshot,
 	return Snapshot{}, wrapPathError("snapshot", path, cmp.Or(err, absent))
 }
 
-// DeleteSnapshot removes a snapshot and releases its blocks. It needs an administrator's credentials.
+// DeleteSnapshot removes a snapshot and releases its blocks. The user must own the directory, or be root.
+// Only root, with credentials, may delete a scheduled snapshot.
 func (c *Client) DeleteSnapshot(ctx context.Context, path, name string) error {
 	found, err := c.findSnapshot(ctx, path, name)
+	if err == nil && c.caller.Uid != 0 {
+		_, err = c.resolveOwnedDirectory(ctx, path)
+	}
+	if err == nil && found.IsScheduled && (c.caller.Uid != 0 || c.isMountCall) {
+		err = fmt.Errorf("%w: only an administrator may delete the scheduled snapshot %q", syscall.EPERM, name)
+	}
 	if err == nil {
 		err = snapshot.NewStore(c.core).DeleteSnapshots(ctx, found.Series, name)
 	}
@@ -200,6 +226,3 @@ type SnapshotRunResult = snapshot.RunResult
 func (c *Client) RunSnapshotSchedules(ctx context.Context) (SnapshotRunResult, error) {
 	return snapshot.NewStore(c.core).RunSchedules(ctx)
 }
-
-// GetCore is for Vulcan's own commands. It returns the session of c, which checks no permissions.
-func GetCore(c *Client) *fsclient.Client { return c.core }

@@ -14,6 +14,14 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
+// WithCopyProgress returns a client that shares c's session, and whose restores of snapshots call report,
+// concurrently, after each file and directory.
+func (c *Client) WithCopyProgress(report func(CopyResult)) *Client {
+	derived := *c
+	derived.reportCopyProgress = report
+	return &derived
+}
+
 // RestoreSnapshot copies a snapshot of path to destination, which must not exist, by the rules of Clone.
 // After any error, destination does not exist.
 func (c *Client) RestoreSnapshot(ctx context.Context, path, name, destination string) (CopyResult, error) {
@@ -71,6 +79,9 @@ func (s snapshotCopy) copyEntry(ctx context.Context, entry *snapshotpb.Entry, de
 	}
 	if err != nil {
 		return err
+	}
+	if report := s.client.reportCopyProgress; report != nil {
+		report(s.getResult())
 	}
 	return s.copyStoredAttributes(ctx, entry, destination.state)
 }

@@ -13,7 +13,7 @@ recommends: [fuse3]
 contents:
   - { src: "${EXECUTABLE}", dst: /usr/bin/vulcan, expand: true, file_info: &program { mode: 0755 } }
   - { src: packaging/mount.vulcan, dst: /usr/sbin/mount.vulcan, file_info: *program }
-  - { src: packaging/systemd/*.service, dst: /usr/lib/systemd/system/, file_info: &data { mode: 0644 } }
+  - { src: packaging/systemd/*, dst: /usr/lib/systemd/system/, file_info: &data { mode: 0644 } }
   - { src: packaging/monitoring/*, dst: /usr/share/vulcan/, file_info: *data }
   - { src: packaging/samba/*, dst: /usr/share/vulcan/, file_info: *data }
   - { src: "*.md", dst: /usr/share/doc/vulcan/, file_info: *data }

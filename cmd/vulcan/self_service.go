@@ -27,6 +27,8 @@ type fileService interface {
 	Clone(ctx context.Context, source, destination string) (client.CopyResult, error)
 	DiskUsage(ctx context.Context, path string) (client.Usage, error)
 	ListQuotas(ctx context.Context) ([]client.Quota, error)
+	CreateSnapshot(ctx context.Context, path, name string, options client.SnapshotOptions) (client.Snapshot, error)
+	DeleteSnapshot(ctx context.Context, path, name string) error
 	ListSnapshots(ctx context.Context, path string) ([]client.Snapshot, error)
 	DiffSnapshots(ctx context.Context, path, oldName, newName string, report func(client.SnapshotChange) error) error
 	RestoreSnapshot(ctx context.Context, path, name, destination string) (client.CopyResult, error)

@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/snapshotfs"
 )
 
@@ -34,11 +36,11 @@ func newSnapshotCreateCommand(global *globalOptions) *cobra.Command {
 		Use:   "create PATH NAME",
 		Short: "Capture a tree at one instant",
 		Long: `Capture the saved state of the directory PATH at one instant. Writers continue,
-and no data is copied. It needs an administrator's credentials.`,
+and no data is copied. You must own PATH.` + selfServiceHelp,
 		Example: "  vulcan snapshot create /runs/42 before-realign",
 		Args:    cobra.ExactArgs(2),
-		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
-			bar := newProgressBar("capturing", -1)
+		RunE: global.withFileService(func(ctx context.Context, cluster fileService, arguments []string) error {
+			bar := newProgressBar("capturing", -1, progressbar.OptionSetRenderBlankState(true))
 			options.ReportProgress = func(inodeCount uint64) { _ = bar.Set64(int64(inodeCount)) }
 			created, err := cluster.CreateSnapshot(ctx, arguments[0], arguments[1], options)
 			if _ = bar.Finish(); err != nil {
@@ -85,9 +87,10 @@ func newSnapshotDeleteCommand(global *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:     "delete PATH NAME",
 		Short:   "Delete a snapshot and release its blocks",
+		Long:    "Delete a snapshot of a directory that you own." + selfServiceHelp,
 		Example: "  vulcan snapshot delete /runs/42 before-realign",
 		Args:    cobra.ExactArgs(2),
-		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		RunE: global.withFileService(func(ctx context.Context, cluster fileService, arguments []string) error {
 			if err := cluster.DeleteSnapshot(ctx, arguments[0], arguments[1]); err != nil {
 				return err
 			}
@@ -131,8 +134,12 @@ complete. The copy shares the snapshot's blocks.` + selfServiceHelp,
 		Example: "  vulcan snapshot restore /runs/42 monday --to /runs/42.monday",
 		Args:    cobra.ExactArgs(2),
 		RunE: global.withFileService(func(ctx context.Context, cluster fileService, arguments []string) error {
+			bar := newProgressBar("restoring", -1, progressbar.OptionSetRenderBlankState(true))
+			if session, hasSession := cluster.(*client.Client); hasSession {
+				cluster = session.WithCopyProgress(func(client.CopyResult) { _ = bar.Add(1) })
+			}
 			result, err := cluster.RestoreSnapshot(ctx, arguments[0], arguments[1], destination)
-			if err != nil {
+			if _ = bar.Finish(); err != nil {
 				return err
 			}
 			return global.printCopyResult("restored", result)
@@ -153,7 +160,7 @@ without a scope.`,
 		Example: "  vulcan snapshot mount /mnt/snapshots --config /etc/vulcan/mount.toml",
 		Args:    cobra.ExactArgs(1),
 		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
-			return snapshotfs.ServeMount(ctx, client.GetCore(cluster), arguments[0])
+			return snapshotfs.ServeMount(ctx, clientcore.Get(cluster), arguments[0])
 		}),
 	}
 }

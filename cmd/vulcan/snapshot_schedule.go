@@ -14,6 +14,8 @@ import (
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 func newSnapshotScheduleCommand(global *globalOptions) *cobra.Command {
@@ -77,7 +79,7 @@ func newSnapshotSeriesCommand(global *globalOptions) *cobra.Command {
 		Example: "  vulcan snapshot series",
 		Args:    cobra.NoArgs,
 		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, _ []string) error {
-			all, err := snapshottree.ListAllSeries(ctx, client.GetCore(cluster).Control)
+			all, err := snapshottree.ListAllSeries(ctx, clientcore.Get(cluster).Control)
 			if err != nil {
 				return err
 			}
@@ -114,25 +116,29 @@ func writeSeriesRows(output io.Writer, rows []listedSeries) {
 // snapshotStatusTimeout keeps an unavailable shard from delaying the status.
 const snapshotStatusTimeout = time.Second
 
-// describeSnapshotSpace returns the line of the status about snapshots, or "" if there are none.
-func describeSnapshotSpace(ctx context.Context, control *controlclient.Client) string {
+// summarizeSnapshots returns nil if a shard does not answer.
+func summarizeSnapshots(ctx context.Context, control *controlclient.Client) *controlpb.SnapshotSummary {
 	ctx, cancel := context.WithTimeout(ctx, snapshotStatusTimeout)
 	defer cancel()
-	const unknown = "Snapshots: unknown\n"
 	if _, err := control.RefreshMap(ctx); err != nil {
-		return unknown
+		return nil
 	}
 	all, err := snapshottree.ListAllSeries(ctx, control)
 	if err != nil {
-		return unknown
+		return nil
 	}
-	snapshotCount, pinnedBytes := 0, uint64(0)
+	summary := new(controlpb.SnapshotSummary)
 	for _, series := range all {
-		snapshotCount += len(series.Snapshots)
-		pinnedBytes += series.PinnedBytes
+		summary.Count += uint64(len(series.Snapshots))
+		summary.PinnedBytes += series.PinnedBytes
 	}
-	if snapshotCount == 0 {
-		return ""
+	return summary
+}
+
+func writeSnapshotSummary(output io.Writer, summary *controlpb.SnapshotSummary) {
+	if summary == nil {
+		fmt.Fprintln(output, "Snapshots: unknown")
+	} else if summary.Count > 0 {
+		fmt.Fprintf(output, "Snapshots: %d, which pin %s\n", summary.Count, humanize.IBytes(summary.PinnedBytes))
 	}
-	return fmt.Sprintf("Snapshots: %d, which pin %s\n", snapshotCount, humanize.IBytes(pinnedBytes))
 }

@@ -41,8 +41,9 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 				} else if err != nil {
 					return err
 				}
+				status.Snapshots = summarizeSnapshots(command.Context(), client)
 				writeText := func(w io.Writer) {
-					if writeStatus(w, status, describeSnapshotSpace(command.Context(), client)); showsDisks {
+					if writeStatus(w, status); showsDisks {
 						writeDiskRows(w, status.StorageNodes)
 					}
 				}
@@ -61,7 +62,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func writeStatus(w io.Writer, status *controlpb.Status, snapshotLine string) {
+func writeStatus(w io.Writer, status *controlpb.Status) {
 	health, usage := "healthy", status.Usage
 	if status.CountErrors() > 0 {
 		health = "unhealthy"
@@ -80,7 +81,7 @@ func writeStatus(w io.Writer, status *controlpb.Status, snapshotLine string) {
 	if usableCount, totalCount := countDisks(status.StorageNodes); totalCount > len(status.StorageNodes) {
 		fmt.Fprintf(w, "Disks:     %d of %d up\n", usableCount, totalCount)
 	}
-	fmt.Fprint(w, snapshotLine)
+	writeSnapshotSummary(w, status.Snapshots)
 	fmt.Fprintf(w, "Sessions:  %d\n", status.SessionCount)
 	fmt.Fprintf(w, "GC:        epoch %d, horizon %d", status.Epoch, status.Horizon)
 	if cycle := status.Cycle; cycle != nil {

@@ -148,3 +148,20 @@ func TestSnapshotsPinAtMostTwiceTheQuota(t *testing.T) {
 	f.RequireCommand("snapshot", "delete", "/run", "first")
 	f.RequireCommand("snapshot", "create", "/run", "third")
 }
+
+func TestOwnerManagesSnapshotsWithoutCredentials(t *testing.T) {
+	f := startOwnerFixture(t)
+	f.member.requireSuccess(t, `mkdir run/data; cd run/data; echo text > file; vulcan snapshot create . s --shared`)
+	require.Contains(t, f.RequireCommand("snapshot", "series"), " /run/data\n")
+	require.Regexp(t, `"snapshots":\{"count":"1",`, f.RequireCommand("status", "--json"))
+	f.outsider.requireFailure(t, `vulcan snapshot create run/data other`, "belongs to user 2001")
+	f.outsider.requireFailure(t, `vulcan snapshot delete run/data s`, "belongs to user 2001")
+	f.member.requireSuccess(t, `rm run/data/file; vulcan snapshot restore run/data s --to copy; grep text copy/file
+		vulcan snapshot delete run/data s`)
+	require.Equal(t, "[]\n", f.member.requireSuccess(t, `vulcan snapshot list run/data --json`))
+
+	f.RequireCommand("snapshot", "schedule", "/run", "--every", "24h", "--keep", "1")
+	f.RequireCommand("snapshot", "run")
+	f.member.requireFailure(t, `vulcan snapshot delete run $(vulcan snapshot list run | grep -o 'auto-[^ ]*')`,
+		"only an administrator")
+}

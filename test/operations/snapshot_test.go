@@ -19,6 +19,7 @@ import (
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -30,7 +31,7 @@ func (f fixture) requireSnapshotFiles(directory, name string, count int) {
 }
 
 func lookupTopDirectory(t *testing.T, files *client.Client, name string) uint64 {
-	state, err := client.GetCore(files).Meta.Lookup(t.Context(), nil, 1, name)
+	state, err := clientcore.Get(files).Meta.Lookup(t.Context(), nil, 1, name)
 	require.NoError(t, err)
 	return state.Attributes.Inode
 }
@@ -54,7 +55,7 @@ func TestSnapshotIsConsistentDuringRenamesAcrossShards(t *testing.T) {
 			return files.Rename(ctx, getMarker(step), getMarker(step+1))
 		})()
 	}
-	store := snapshot.NewStore(client.GetCore(f.Connect(t)))
+	store := snapshot.NewStore(clientcore.Get(f.Connect(t)))
 	for index := range 30 {
 		created, err := store.CreateSnapshot(ctx, snapshot.Request{Directory: 1, Path: "/", Name: fmt.Sprint(index)})
 		require.NoError(t, err)
@@ -102,7 +103,7 @@ func TestSnapshotOfDeletedTreeIsPublishedOnlyUnderItsPin(t *testing.T) {
 	files, ctx := f.Connect(t), t.Context()
 	writeFiles(t, files, "/pinned", 10)
 	writeFiles(t, files, "/unpinned", 10)
-	store := snapshot.NewStore(client.GetCore(f.Connect(t)))
+	store := snapshot.NewStore(clientcore.Get(f.Connect(t)))
 	cut, err := store.TakeCut(ctx, 2*time.Second)
 	require.NoError(t, err)
 	exports := make(map[string]*snapshot.Export)
@@ -129,7 +130,7 @@ func TestSnapshotLosesNoMarkToConcurrentCompaction(t *testing.T) {
 	f := startFixture(t, 3)
 	files, ctx := f.Connect(t), t.Context()
 	writeFiles(t, files, "/data", 0)
-	store, directory := snapshot.NewStore(client.GetCore(files)), lookupTopDirectory(t, files, "data")
+	store, directory := snapshot.NewStore(clientcore.Get(files)), lookupTopDirectory(t, files, "data")
 	ticks := time.Tick(25 * time.Millisecond)
 	stop := repeatInBackground(t, func(int) error {
 		<-ticks

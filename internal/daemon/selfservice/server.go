@@ -1,5 +1,6 @@
-// Package selfservice runs history, restore, clone, du and quota list in the daemon of
-// a mount, for a local user who has no credentials. Package mountcall is the transport.
+// Package selfservice runs history, restore, clone, du, quota list and the snapshot commands in the
+// daemon of a mount, for a local user who has no credentials.
+// Package mountcall is the transport.
 package selfservice
 
 import (
@@ -38,6 +39,15 @@ type request struct {
 
 	// These are omitted if empty, because older mounts refuse unknown fields.
 	Snapshot, OldSnapshot string `json:",omitempty"`
+	IsShared              bool   `json:",omitempty"`
+}
+
+func (r request) isMutation() bool {
+	switch r.Operation {
+	case operationClone, operationCreateSnapshot, operationDeleteSnapshot, operationRestoreSnapshot:
+		return true
+	}
+	return r.Operation == operationRestore && !r.DryRun
 }
 
 // response is encoded with gob, which keeps the bytes of strings.
@@ -47,6 +57,7 @@ type response struct {
 	Usage         client.Usage
 	Quotas        []client.Quota
 	ReportedPaths []string
+	Snapshot      client.Snapshot
 	Snapshots     []client.Snapshot
 	Changes       []client.SnapshotChange
 
@@ -114,8 +125,7 @@ func runRequest(ctx context.Context, call mountcall.Context, encodedRequest []by
 		return fmt.Errorf("the mount cannot decode the request, and may run another release: %w", err)
 	}
 	cluster, path := client.NewForMountCall(call, string(r.DirectoryPath)), string(r.Path)
-	isCopy := r.Operation == operationClone || r.Operation == operationRestoreSnapshot
-	if !call.IsWritable && (isCopy || r.Operation == operationRestore && !r.DryRun) {
+	if !call.IsWritable && r.isMutation() {
 		return &fs.PathError{Op: r.Operation, Path: path, Err: syscall.EROFS}
 	}
 	switch r.Operation {
@@ -141,6 +151,11 @@ func runRequest(ctx context.Context, call mountcall.Context, encodedRequest []by
 		result.Usage, err = cluster.DiskUsage(ctx, path)
 	case operationListQuotas:
 		result.Quotas, err = cluster.ListQuotas(ctx)
+	case operationCreateSnapshot:
+		options := client.SnapshotOptions{IsShared: r.IsShared}
+		result.Snapshot, err = cluster.CreateSnapshot(ctx, path, r.Snapshot, options)
+	case operationDeleteSnapshot:
+		err = cluster.DeleteSnapshot(ctx, path, r.Snapshot)
 	case operationListSnapshots:
 		result.Snapshots, err = cluster.ListSnapshots(ctx, path)
 	case operationDiffSnapshots:

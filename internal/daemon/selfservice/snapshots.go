@@ -8,10 +8,27 @@ import (
 )
 
 const (
+	operationCreateSnapshot  = "snapshot create"
+	operationDeleteSnapshot  = "snapshot delete"
 	operationListSnapshots   = "snapshot list"
 	operationDiffSnapshots   = "snapshot diff"
 	operationRestoreSnapshot = "snapshot restore"
 )
+
+// CreateSnapshot is client.Client.CreateSnapshot, but reports no progress.
+func (Client) CreateSnapshot(
+	ctx context.Context, path, name string, options client.SnapshotOptions,
+) (client.Snapshot, error) {
+	r := request{Operation: operationCreateSnapshot, Snapshot: name, IsShared: options.IsShared}
+	result, err := sendRequest(ctx, r, path)
+	return result.Snapshot, err
+}
+
+// DeleteSnapshot is client.Client.DeleteSnapshot.
+func (Client) DeleteSnapshot(ctx context.Context, path, name string) error {
+	_, err := sendRequest(ctx, request{Operation: operationDeleteSnapshot, Snapshot: name}, path)
+	return err
+}
 
 // ListSnapshots is client.Client.ListSnapshots.
 func (Client) ListSnapshots(ctx context.Context, path string) ([]client.Snapshot, error) {

@@ -30,7 +30,7 @@ const (
 
 var namePattern = regexp.MustCompile("^[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}$")
 
-// Store has the snapshots of a cluster. Changes need an administrator's credentials.
+// Store has the snapshots of a cluster. Its changes check no user's permissions.
 type Store struct {
 	core *fsclient.Client
 	// ReadNode reads tree blocks.

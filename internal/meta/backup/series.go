@@ -13,6 +13,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
@@ -35,6 +37,10 @@ func (s *Service) updateSeries(ctx context.Context, update *snapshotpb.Update) (
 		len(update.GetAddMarks().GetMarks())%markBytes != 0 ||
 		update.GetPublish() != nil && !update.GetPublish().Snapshot.GetRoot().IsDirectory() {
 		return nil, fserr.New(fserr.Invalid, "the update of the series of directory %d is malformed", update.Directory)
+	}
+	isScheduling := update.GetSetSchedule() != nil || update.GetPublish().GetSnapshot().GetIsScheduled()
+	if isScheduling && rpc.GetPeer(ctx).Role != pki.RoleAdmin {
+		return nil, fserr.New(fserr.Denied, "snapshot schedules need an administrator's credentials")
 	}
 	clusterMap := s.options.GetMap()
 	if clusterMap == nil || clusterMap.Record().GetClusterVersion() < version.Format6 {

@@ -86,7 +86,9 @@ type Status struct {
 	// The last complete GC cycle, or absent.
 	Cycle *GCCycle `protobuf:"bytes,12,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// The configured number of replicas of each Raft group, or 0 from a server before format 6.
-	ReplicaCount  uint32 `protobuf:"varint,13,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,13,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// Set by the status command, if every shard answers it.
+	Snapshots     *SnapshotSummary `protobuf:"bytes,20,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,65 @@ func (x *Status) GetReplicaCount() uint32 {
 	return 0
 }
 
+func (x *Status) GetSnapshots() *SnapshotSummary {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+type SnapshotSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	PinnedBytes   uint64                 `protobuf:"varint,2,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotSummary) Reset() {
+	*x = SnapshotSummary{}
+	mi := &file_controlpb_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotSummary) ProtoMessage() {}
+
+func (x *SnapshotSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotSummary.ProtoReflect.Descriptor instead.
+func (*SnapshotSummary) Descriptor() ([]byte, []int) {
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SnapshotSummary) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *SnapshotSummary) GetPinnedBytes() uint64 {
+	if x != nil {
+		return x.PinnedBytes
+	}
+	return 0
+}
+
 type Problem struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Description string                 `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
@@ -225,7 +286,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_controlpb_admin_proto_msgTypes[2]
+	mi := &file_controlpb_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +298,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[2]
+	mi := &file_controlpb_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +311,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{2}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Problem) GetDescription() string {
@@ -296,7 +357,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_controlpb_admin_proto_msgTypes[3]
+	mi := &file_controlpb_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +369,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[3]
+	mi := &file_controlpb_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +382,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -408,7 +469,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[4]
+	mi := &file_controlpb_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +481,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[4]
+	mi := &file_controlpb_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +494,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{4}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -465,7 +526,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[5]
+	mi := &file_controlpb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +538,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[5]
+	mi := &file_controlpb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +551,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{5}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 // SetReplicaCountRequest changes the number of replicas of every Raft group. It needs format 6.
@@ -503,7 +564,7 @@ type SetReplicaCountRequest struct {
 
 func (x *SetReplicaCountRequest) Reset() {
 	*x = SetReplicaCountRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[6]
+	mi := &file_controlpb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +576,7 @@ func (x *SetReplicaCountRequest) String() string {
 func (*SetReplicaCountRequest) ProtoMessage() {}
 
 func (x *SetReplicaCountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[6]
+	mi := &file_controlpb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +589,7 @@ func (x *SetReplicaCountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaCountRequest.ProtoReflect.Descriptor instead.
 func (*SetReplicaCountRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{6}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetReplicaCountRequest) GetReplicaCount() uint32 {
@@ -546,7 +607,7 @@ type SetReplicaCountResponse struct {
 
 func (x *SetReplicaCountResponse) Reset() {
 	*x = SetReplicaCountResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[7]
+	mi := &file_controlpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +619,7 @@ func (x *SetReplicaCountResponse) String() string {
 func (*SetReplicaCountResponse) ProtoMessage() {}
 
 func (x *SetReplicaCountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[7]
+	mi := &file_controlpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +632,7 @@ func (x *SetReplicaCountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaCountResponse.ProtoReflect.Descriptor instead.
 func (*SetReplicaCountResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 // RevokeNameRequest makes every process refuse the certificates of a name.
@@ -588,7 +649,7 @@ type RevokeNameRequest struct {
 
 func (x *RevokeNameRequest) Reset() {
 	*x = RevokeNameRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[8]
+	mi := &file_controlpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +661,7 @@ func (x *RevokeNameRequest) String() string {
 func (*RevokeNameRequest) ProtoMessage() {}
 
 func (x *RevokeNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[8]
+	mi := &file_controlpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +674,7 @@ func (x *RevokeNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNameRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNameRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RevokeNameRequest) GetName() string {
@@ -645,7 +706,7 @@ type RevokeNameResponse struct {
 
 func (x *RevokeNameResponse) Reset() {
 	*x = RevokeNameResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[9]
+	mi := &file_controlpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +718,7 @@ func (x *RevokeNameResponse) String() string {
 func (*RevokeNameResponse) ProtoMessage() {}
 
 func (x *RevokeNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[9]
+	mi := &file_controlpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +731,7 @@ func (x *RevokeNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNameResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNameResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 // RunGCRequest is one long poll of a manual collection. Without swept_epoch it
@@ -689,7 +750,7 @@ type RunGCRequest struct {
 
 func (x *RunGCRequest) Reset() {
 	*x = RunGCRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[10]
+	mi := &file_controlpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +762,7 @@ func (x *RunGCRequest) String() string {
 func (*RunGCRequest) ProtoMessage() {}
 
 func (x *RunGCRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[10]
+	mi := &file_controlpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +775,7 @@ func (x *RunGCRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunGCRequest.ProtoReflect.Descriptor instead.
 func (*RunGCRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunGCRequest) GetHorizon() uint64 {
@@ -761,7 +822,7 @@ type RunGCResponse struct {
 
 func (x *RunGCResponse) Reset() {
 	*x = RunGCResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[11]
+	mi := &file_controlpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +834,7 @@ func (x *RunGCResponse) String() string {
 func (*RunGCResponse) ProtoMessage() {}
 
 func (x *RunGCResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[11]
+	mi := &file_controlpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +847,7 @@ func (x *RunGCResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunGCResponse.ProtoReflect.Descriptor instead.
 func (*RunGCResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RunGCResponse) GetIsDone() bool {
@@ -838,7 +899,7 @@ type AdoptClusterRequest struct {
 
 func (x *AdoptClusterRequest) Reset() {
 	*x = AdoptClusterRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[12]
+	mi := &file_controlpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +911,7 @@ func (x *AdoptClusterRequest) String() string {
 func (*AdoptClusterRequest) ProtoMessage() {}
 
 func (x *AdoptClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[12]
+	mi := &file_controlpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +924,7 @@ func (x *AdoptClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptClusterRequest.ProtoReflect.Descriptor instead.
 func (*AdoptClusterRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdoptClusterRequest) GetMap() *ClusterMap {
@@ -902,7 +963,7 @@ type AdoptClusterResponse struct {
 
 func (x *AdoptClusterResponse) Reset() {
 	*x = AdoptClusterResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[13]
+	mi := &file_controlpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +975,7 @@ func (x *AdoptClusterResponse) String() string {
 func (*AdoptClusterResponse) ProtoMessage() {}
 
 func (x *AdoptClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[13]
+	mi := &file_controlpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +988,7 @@ func (x *AdoptClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptClusterResponse.ProtoReflect.Descriptor instead.
 func (*AdoptClusterResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 // AllowBootstrapRequest lets initial members that have lost their data create the
@@ -940,7 +1001,7 @@ type AllowBootstrapRequest struct {
 
 func (x *AllowBootstrapRequest) Reset() {
 	*x = AllowBootstrapRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[14]
+	mi := &file_controlpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1013,7 @@ func (x *AllowBootstrapRequest) String() string {
 func (*AllowBootstrapRequest) ProtoMessage() {}
 
 func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[14]
+	mi := &file_controlpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1026,7 @@ func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapRequest.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type AllowBootstrapResponse struct {
@@ -976,7 +1037,7 @@ type AllowBootstrapResponse struct {
 
 func (x *AllowBootstrapResponse) Reset() {
 	*x = AllowBootstrapResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[15]
+	mi := &file_controlpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1049,7 @@ func (x *AllowBootstrapResponse) String() string {
 func (*AllowBootstrapResponse) ProtoMessage() {}
 
 func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[15]
+	mi := &file_controlpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1062,7 @@ func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapResponse.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 var File_controlpb_admin_proto protoreflect.FileDescriptor
@@ -1010,7 +1071,7 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15controlpb/admin.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"D\n" +
 	"\x10GetStatusRequest\x120\n" +
-	"\x14requires_new_reports\x18\x01 \x01(\bR\x12requiresNewReports\"\xa4\x04\n" +
+	"\x14requires_new_reports\x18\x01 \x01(\bR\x12requiresNewReports\"\xe3\x04\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1028,7 +1089,11 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	" \x01(\x04R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\v \x01(\x04R\ahorizon\x12-\n" +
 	"\x05cycle\x18\f \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\x12#\n" +
-	"\rreplica_count\x18\r \x01(\rR\freplicaCount\"b\n" +
+	"\rreplica_count\x18\r \x01(\rR\freplicaCount\x12=\n" +
+	"\tsnapshots\x18\x14 \x01(\v2\x1f.vulcan.control.SnapshotSummaryR\tsnapshots\"J\n" +
+	"\x0fSnapshotSummary\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
+	"\fpinned_bytes\x18\x02 \x01(\x04R\vpinnedBytes\"b\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1d\n" +
@@ -1099,45 +1164,47 @@ func file_controlpb_admin_proto_rawDescGZIP() []byte {
 	return file_controlpb_admin_proto_rawDescData
 }
 
-var file_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_controlpb_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),        // 0: vulcan.control.GetStatusRequest
 	(*Status)(nil),                  // 1: vulcan.control.Status
-	(*Problem)(nil),                 // 2: vulcan.control.Problem
-	(*NodeStatus)(nil),              // 3: vulcan.control.NodeStatus
-	(*SetNodeStateRequest)(nil),     // 4: vulcan.control.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),    // 5: vulcan.control.SetNodeStateResponse
-	(*SetReplicaCountRequest)(nil),  // 6: vulcan.control.SetReplicaCountRequest
-	(*SetReplicaCountResponse)(nil), // 7: vulcan.control.SetReplicaCountResponse
-	(*RevokeNameRequest)(nil),       // 8: vulcan.control.RevokeNameRequest
-	(*RevokeNameResponse)(nil),      // 9: vulcan.control.RevokeNameResponse
-	(*RunGCRequest)(nil),            // 10: vulcan.control.RunGCRequest
-	(*RunGCResponse)(nil),           // 11: vulcan.control.RunGCResponse
-	(*AdoptClusterRequest)(nil),     // 12: vulcan.control.AdoptClusterRequest
-	(*AdoptClusterResponse)(nil),    // 13: vulcan.control.AdoptClusterResponse
-	(*AllowBootstrapRequest)(nil),   // 14: vulcan.control.AllowBootstrapRequest
-	(*AllowBootstrapResponse)(nil),  // 15: vulcan.control.AllowBootstrapResponse
-	(*Usage)(nil),                   // 16: vulcan.control.Usage
-	(*GCCycle)(nil),                 // 17: vulcan.control.GCCycle
-	(NodeState)(0),                  // 18: vulcan.control.NodeState
-	(*StorageReport)(nil),           // 19: vulcan.control.StorageReport
-	(*ClusterMap)(nil),              // 20: vulcan.control.ClusterMap
+	(*SnapshotSummary)(nil),         // 2: vulcan.control.SnapshotSummary
+	(*Problem)(nil),                 // 3: vulcan.control.Problem
+	(*NodeStatus)(nil),              // 4: vulcan.control.NodeStatus
+	(*SetNodeStateRequest)(nil),     // 5: vulcan.control.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),    // 6: vulcan.control.SetNodeStateResponse
+	(*SetReplicaCountRequest)(nil),  // 7: vulcan.control.SetReplicaCountRequest
+	(*SetReplicaCountResponse)(nil), // 8: vulcan.control.SetReplicaCountResponse
+	(*RevokeNameRequest)(nil),       // 9: vulcan.control.RevokeNameRequest
+	(*RevokeNameResponse)(nil),      // 10: vulcan.control.RevokeNameResponse
+	(*RunGCRequest)(nil),            // 11: vulcan.control.RunGCRequest
+	(*RunGCResponse)(nil),           // 12: vulcan.control.RunGCResponse
+	(*AdoptClusterRequest)(nil),     // 13: vulcan.control.AdoptClusterRequest
+	(*AdoptClusterResponse)(nil),    // 14: vulcan.control.AdoptClusterResponse
+	(*AllowBootstrapRequest)(nil),   // 15: vulcan.control.AllowBootstrapRequest
+	(*AllowBootstrapResponse)(nil),  // 16: vulcan.control.AllowBootstrapResponse
+	(*Usage)(nil),                   // 17: vulcan.control.Usage
+	(*GCCycle)(nil),                 // 18: vulcan.control.GCCycle
+	(NodeState)(0),                  // 19: vulcan.control.NodeState
+	(*StorageReport)(nil),           // 20: vulcan.control.StorageReport
+	(*ClusterMap)(nil),              // 21: vulcan.control.ClusterMap
 }
 var file_controlpb_admin_proto_depIdxs = []int32{
-	2,  // 0: vulcan.control.Status.problems:type_name -> vulcan.control.Problem
-	3,  // 1: vulcan.control.Status.metadata_nodes:type_name -> vulcan.control.NodeStatus
-	3,  // 2: vulcan.control.Status.storage_nodes:type_name -> vulcan.control.NodeStatus
-	16, // 3: vulcan.control.Status.usage:type_name -> vulcan.control.Usage
-	17, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
-	18, // 5: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
-	19, // 6: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
-	18, // 7: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
-	20, // 8: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 0: vulcan.control.Status.problems:type_name -> vulcan.control.Problem
+	4,  // 1: vulcan.control.Status.metadata_nodes:type_name -> vulcan.control.NodeStatus
+	4,  // 2: vulcan.control.Status.storage_nodes:type_name -> vulcan.control.NodeStatus
+	17, // 3: vulcan.control.Status.usage:type_name -> vulcan.control.Usage
+	18, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
+	2,  // 5: vulcan.control.Status.snapshots:type_name -> vulcan.control.SnapshotSummary
+	19, // 6: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
+	20, // 7: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
+	19, // 8: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
+	21, // 9: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_admin_proto_init() }
@@ -1148,14 +1215,14 @@ func file_controlpb_admin_proto_init() {
 	file_controlpb_control_proto_init()
 	file_controlpb_gc_proto_init()
 	file_controlpb_map_proto_init()
-	file_controlpb_admin_proto_msgTypes[10].OneofWrappers = []any{}
+	file_controlpb_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_admin_proto_rawDesc), len(file_controlpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,24 +8,25 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
+// callers includes clients, because a mount manages snapshots for its users. Scopes refuse all of these methods.
+const callers = pki.RoleAdmin | pki.RoleClient
+
 // These methods go to the leader of a shard, and are idempotent.
 var (
-	UpdateSeries = rpc.NewMethod[Update, UpdateResponse](480, "snapshot.UpdateSeries", pki.RoleAdmin)
-	ListSeries   = rpc.NewMethod[ListSeriesRequest, ListSeriesResponse](
-		481, "snapshot.ListSeries", pki.RoleAdmin|pki.RoleClient)
-	PrepareCut = rpc.NewMethod[ShardCut, PrepareCutResponse](482, "snapshot.PrepareCut", pki.RoleAdmin)
+	UpdateSeries = rpc.NewMethod[Update, UpdateResponse](480, "snapshot.UpdateSeries", callers)
+	ListSeries   = rpc.NewMethod[ListSeriesRequest, ListSeriesResponse](481, "snapshot.ListSeries", callers)
+	PrepareCut   = rpc.NewMethod[ShardCut, PrepareCutResponse](482, "snapshot.PrepareCut", callers)
 )
 
 // These methods go to the node that PrepareCut named, and fail with Conflict if it has lost the cut.
 // ConfirmCut must follow the time of the cut, and precede all reads.
 var (
-	ConfirmCut       = rpc.NewMethod[ShardCut, CutResponse](483, "snapshot.ConfirmCut", pki.RoleAdmin)
-	ReadTransactions = rpc.NewMethod[ReadTransactionsRequest, Transactions](
-		484, "snapshot.ReadTransactions", pki.RoleAdmin)
-	ResolveCut = rpc.NewMethod[ResolveCutRequest, CutResponse](485, "snapshot.ResolveCut", pki.RoleAdmin)
-	ReadCut    = rpc.NewMethod[ReadCutRequest, ReadCutResponse](486, "snapshot.ReadCut", pki.RoleAdmin)
-	RenewCut   = rpc.NewMethod[ShardCut, CutResponse](487, "snapshot.RenewCut", pki.RoleAdmin)
-	ReleaseCut = rpc.NewMethod[ShardCut, CutResponse](488, "snapshot.ReleaseCut", pki.RoleAdmin)
+	ConfirmCut       = rpc.NewMethod[ShardCut, CutResponse](483, "snapshot.ConfirmCut", callers)
+	ReadTransactions = rpc.NewMethod[ReadTransactionsRequest, Transactions](484, "snapshot.ReadTransactions", callers)
+	ResolveCut       = rpc.NewMethod[ResolveCutRequest, CutResponse](485, "snapshot.ResolveCut", callers)
+	ReadCut          = rpc.NewMethod[ReadCutRequest, ReadCutResponse](486, "snapshot.ReadCut", callers)
+	RenewCut         = rpc.NewMethod[ShardCut, CutResponse](487, "snapshot.RenewCut", callers)
+	ReleaseCut       = rpc.NewMethod[ShardCut, CutResponse](488, "snapshot.ReleaseCut", callers)
 )
 
 // IsDirectory is false for nil.

@@ -1,0 +1,30 @@
+# Snapshots
+
+## Problem
+
+History lasts a day, and a backup has only metadata, so last month's inputs were gone. `restore --at` is no snapshot either: history's
+times are not in log order, and it has no extended attributes.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Versioned records in the shards | Instant, but a shard cannot tell which inodes lie below a directory, so every snapshot would pin the whole cluster. Reads would stay on the metadata nodes |
+| `clone` of the tree | Not one instant, and costs one inode and several log entries per file |
+| Export a cut as a Merkle tree of blocks | Chosen. One walk per snapshot, but equal subtrees are stored once, a diff skips them, and an off-site copy needs only blocks |
+
+## Decisions
+
+- **Intents are resolved inside the cut.** A live decider may know a later outcome. In a study of 200 backup cuts during 153,669 renames,
+  ignoring intents lost or duplicated a file in 198, and using only logged decisions missed an acknowledged staged rename in 23. Counting
+  a staged transaction as committed when all participants have their intents was right in all.
+- **No data block is stamped.** A stamp rereads three copies, which would make a snapshot cost as much as reading the tree three times.
+  The exporter pins an epoch before the cut, and the shard refuses the publication once its fence has passed that epoch (G6).
+- **A series shares one set of marks.** An export logs only the hashes that its predecessor lacks at the same path. A deletion rebuilds
+  the set from the remaining roots. The price is that a renamed file counts twice in the pinned bytes.
+- **An empty series keeps its record.** Otherwise its revision would return to 0, and an exporter whose marks had been deleted could publish.
+- **The snapshot mount is separate** from the live one. It has no writers, leases or views, so it needs none of `openfile`.
+- **Owners create and delete through their mount**, which therefore needs the calls for cuts and series. The alternative was an exporter on
+  the metadata nodes, which would put a walk's memory and block uploads on the machines that serve the main job. An unscoped client can
+  already read and change every file, so the calls reveal nothing new. They do let a compromised client machine delete snapshots, against
+  which only an off-site copy protects. Schedules stay with administrators, and scoped credentials are refused.
