@@ -89,7 +89,8 @@ func (c *Client) resolveOwnedDirectory(ctx context.Context, path string) (treeNo
 		return root, err
 	}
 	if owner := root.state.Attributes.Uid; owner != c.caller.Uid {
-		return root, fmt.Errorf("%w: the directory belongs to user %d, not to user %d", syscall.EPERM, owner, c.caller.Uid)
+		return root, fmt.Errorf("%w: the directory belongs to user %d, not to user %d",
+			syscall.EPERM, owner, c.caller.Uid)
 	}
 	return root, c.caller.CheckAccess(root.state.Attributes, namespacepb.AccessExecute)
 }
