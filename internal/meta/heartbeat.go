@@ -75,6 +75,7 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		return err
 	}
 	n.control.Confirmation.RecordTimeNs(response.ConfirmedNs)
+	n.shards.SetOverloadedShards(response.OverloadedShardIds)
 	defer n.hasMapOfLeader.Store(true)
 	if err := n.client.ApplyMap(response.Map); err != nil || nodeID != 0 {
 		return err

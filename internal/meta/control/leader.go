@@ -56,6 +56,8 @@ type leader struct {
 	// links outlives the term.
 	links *nodehealth.LinkMonitor
 	load  membership.LeaderLoad
+	// busyShardIDs and largeShardIDs should get no new directories.
+	busyShardIDs, largeShardIDs watch.Value[[]uint32]
 
 	// confirmation outlives the term.
 	confirmation *Confirmation

@@ -93,6 +93,7 @@ func (l *leader) reconcileMap(editor *membership.Editor) error {
 	l.updateMetadataFullness(editor)
 	l.reconcileMetadataImpairments(editor)
 	l.load.RecordReports(current.Groups, l.getElapsed())
+	l.busyShardIDs.Store(l.load.ListBusyShards())
 	if shards := editor.RebalanceGroups(current, &l.load); len(shards) > 0 {
 		l.logger.Info("moving leaders off overloaded metadata nodes", "shards", shards)
 	}

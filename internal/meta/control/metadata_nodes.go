@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -61,6 +62,7 @@ func (l *leader) receiveMetadataHeartbeat(
 	}
 	return &controlpb.GetMapResponse{
 		Map: current.clusterMap.GetDelta(request.KnownMapVersion), ConfirmedNs: l.confirmation.GetTimeNs(),
+		OverloadedShardIds: slices.Concat(l.busyShardIDs.Load(), l.largeShardIDs.Load()),
 	}, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/quota"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/space"
@@ -104,9 +105,12 @@ func (l *leader) distributeUsage(reports []*namespacepb.GetUsageResponse, unavai
 	ctx, cancel := context.WithTimeout(l.ctx, usageTimeout)
 	defer cancel()
 	var inodeCount int64
-	for _, report := range reports {
-		inodeCount += report.Total.GetInodes()
+	inodeCounts := make([]int64, len(reports))
+	for index, report := range reports {
+		inodeCounts[index] = report.Total.GetInodes()
+		inodeCount += inodeCounts[index]
 	}
+	l.largeShardIDs.Store(membership.ListLargeShards(inodeCounts))
 	l.inodeCount.Store(inodeCount)
 
 	rootShard := l.shards.GetShard(ids.RootInode)

@@ -19,8 +19,9 @@ type Placement uint8
 
 // The policies. journal/directory-placement.md compares them.
 const (
-	// PlacementAdaptive spreads the directories near the root, hash buckets, and those of a
-	// parent that is hot or has many subdirectories. It keeps the rest with their parents.
+	// PlacementAdaptive spreads the directories near the root, hash buckets, those of a parent that is hot or
+	// has many subdirectories, and those of a large subtree or an overloaded shard. It keeps the rest
+	// with their parents.
 	PlacementAdaptive Placement = iota
 	// PlacementLocal keeps the whole tree on the root's shard. It avoids all
 	// transactions, but one shard then bounds the cluster's size and rate.
@@ -46,6 +47,10 @@ const (
 	maxSpreadDepth = 2
 	// maxLocalSubdirectories is how many subdirectories stay with their parent.
 	maxLocalSubdirectories = 16
+	// maxSubtreeDirectories is how many new directories of one subtree stay in its slot.
+	maxSubtreeDirectories = 32
+	// maxSlotDraws bounds the search for a slot whose shard is not overloaded.
+	maxSlotDraws = 8
 )
 
 // chooseDirectorySlot returns nil unless create makes a directory that should spread.
@@ -61,7 +66,26 @@ func (l *leader) chooseDirectorySlot(create *namespacepb.Create) *uint32 {
 	if !l.shouldSpread(parent) {
 		return nil
 	}
-	return new(rand.Uint32N(ids.SlotCount))
+	return new(uint32(l.service.drawSlot()))
+}
+
+// drawSlot returns a random slot, and avoids the overloaded shards. Preferring the least loaded shard would send
+// it all new directories until the next measurement.
+func (s *Service) drawSlot() (slot ids.Slot) {
+	for range maxSlotDraws {
+		if slot = ids.Slot(rand.Uint32N(ids.SlotCount)); !s.isOverloaded(s.options.Router.GetSlotGroup(slot)) {
+			break
+		}
+	}
+	return slot
+}
+
+// SetOverloadedShards names the shards that should get no new directories. The service retains shardIDs.
+func (s *Service) SetOverloadedShards(shardIDs []uint32) { s.overloadedShardIDs.Store(&shardIDs) }
+
+func (s *Service) isOverloaded(shard ids.GroupID) bool {
+	shardIDs := s.overloadedShardIDs.Load()
+	return shardIDs != nil && slices.Contains(*shardIDs, uint32(shard))
 }
 
 // parseBucketName accepts two hexadecimal digits. Programs give such names to sibling
@@ -78,7 +102,8 @@ func (l *leader) shouldSpread(parent ids.Inode) bool {
 	if policy := l.service.options.Placement; policy != PlacementAdaptive {
 		return policy == PlacementSpread
 	}
-	if l.activity.getAdditions(parent).isHot() {
+	if l.activity.getAdditions(parent).isHot() || l.service.isOverloaded(l.group.GetID()) ||
+		l.subtrees.getDirectoryCount(parent) >= maxSubtreeDirectories {
 		return true
 	}
 	// If the read fails, so does the mutation, with the right error.

@@ -44,6 +44,7 @@ type leader struct {
 	closeNotices *lockqueue.CloseNotices
 	readRate     readRate
 	activity     directoryActivity
+	subtrees     subtreeSizes
 
 	partitionReads partitionReads
 	accesses       accessBatcher

@@ -70,6 +70,8 @@ type Service struct {
 	replicas sync.Map
 	// shardIDs caches the result of listShards, which never changes.
 	shardIDs atomic.Pointer[[]ids.GroupID]
+	// overloadedShardIDs is nil until SetOverloadedShards.
+	overloadedShardIDs atomic.Pointer[[]uint32]
 }
 
 // NewService registers the namespace, shard and lease methods on the endpoint's server.

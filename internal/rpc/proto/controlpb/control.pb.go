@@ -107,9 +107,11 @@ type GetMapResponse struct {
 	// A delta against known_version. Absent if the server has nothing newer.
 	Map *ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	// As in MetadataHeartbeatRequest, and only in the response to one.
-	ConfirmedNs   int64 `protobuf:"varint,2,opt,name=confirmed_ns,json=confirmedNs,proto3" json:"confirmed_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ConfirmedNs int64 `protobuf:"varint,2,opt,name=confirmed_ns,json=confirmedNs,proto3" json:"confirmed_ns,omitempty"`
+	// Only in the response to a metadata heartbeat: the shards whose request rate or inode count is far above the mean.
+	OverloadedShardIds []uint32 `protobuf:"varint,3,rep,packed,name=overloaded_shard_ids,json=overloadedShardIds,proto3" json:"overloaded_shard_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetMapResponse) Reset() {
@@ -154,6 +156,13 @@ func (x *GetMapResponse) GetConfirmedNs() int64 {
 		return x.ConfirmedNs
 	}
 	return 0
+}
+
+func (x *GetMapResponse) GetOverloadedShardIds() []uint32 {
+	if x != nil {
+		return x.OverloadedShardIds
+	}
+	return nil
 }
 
 type OpenSessionRequest struct {
@@ -1927,10 +1936,11 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12)\n" +
 	"\x10wait_nanoseconds\x18\x03 \x01(\x03R\x0fwaitNanoseconds\x12$\n" +
 	"\x0eis_header_only\x18\x0f \x01(\bR\fisHeaderOnly\x12&\n" +
-	"\x0fraft_cluster_id\x18\x10 \x01(\x06R\rraftClusterId\"a\n" +
+	"\x0fraft_cluster_id\x18\x10 \x01(\x06R\rraftClusterId\"\x93\x01\n" +
 	"\x0eGetMapResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12!\n" +
-	"\fconfirmed_ns\x18\x02 \x01(\x03R\vconfirmedNs\"\x9b\x01\n" +
+	"\fconfirmed_ns\x18\x02 \x01(\x03R\vconfirmedNs\x120\n" +
+	"\x14overloaded_shard_ids\x18\x03 \x03(\rR\x12overloadedShardIds\"\x9b\x01\n" +
 	"\x12OpenSessionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12 \n" +

@@ -48,6 +48,11 @@ func (m *GetMapResponse) CloneVT() *GetMapResponse {
 	r := new(GetMapResponse)
 	r.Map = m.Map.CloneVT()
 	r.ConfirmedNs = m.ConfirmedNs
+	if rhs := m.OverloadedShardIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OverloadedShardIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -606,6 +611,15 @@ func (this *GetMapResponse) EqualVT(that *GetMapResponse) bool {
 	}
 	if this.ConfirmedNs != that.ConfirmedNs {
 		return false
+	}
+	if len(this.OverloadedShardIds) != len(that.OverloadedShardIds) {
+		return false
+	}
+	for i, vx := range this.OverloadedShardIds {
+		vy := that.OverloadedShardIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1518,6 +1532,26 @@ func (m *GetMapResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OverloadedShardIds) > 0 {
+		var pksize2 int
+		for _, num := range m.OverloadedShardIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.OverloadedShardIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.ConfirmedNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedNs))
@@ -3097,6 +3131,13 @@ func (m *GetMapResponse) SizeVT() (n int) {
 	if m.ConfirmedNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedNs))
 	}
+	if len(m.OverloadedShardIds) > 0 {
+		l = 0
+		for _, e := range m.OverloadedShardIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3956,6 +3997,82 @@ func (m *GetMapResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 3:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.OverloadedShardIds = append(m.OverloadedShardIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.OverloadedShardIds) == 0 {
+					m.OverloadedShardIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.OverloadedShardIds = append(m.OverloadedShardIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverloadedShardIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
