@@ -91,7 +91,6 @@ func RunMount(ctx context.Context, file *config.File, isPathImmutable bool) erro
 			NoExec:            file.Mount.NoExec,
 			NoAccessTimes:     file.Mount.NoAccessTimes,
 			IsGateway:         file.Mount.Gateway,
-			EntryCache:        file.Mount.EntryCache,
 			KernelPermissions: file.Mount.KernelPermissions,
 			ReadAheadBytes:    file.Mount.ReadAheadSize.Bytes,
 			TraceRequests:     file.Mount.TraceRequests,

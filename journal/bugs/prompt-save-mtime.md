@@ -38,3 +38,6 @@ lease, and assumes it on a busy shard. No rule covers all such descriptors.
    a time after the output. Waiting for the link or failing the save would let one dead reader stop the writers of a file, which the robustness promise forbids.
 
 In the second case the shard keeps W. The job then gets exactly what it would get on a local disk if it had read the file at its open.
+
+**Checked by a second model:** the proof holds. Point 1 alone excludes a rule that covers every earlier descriptor. For point 2, `fuse_cache_read_iter` of
+Linux 6.12 sends no request below `i_size` without `auto_inval_data`, which the mount does not set. Always dropping W would be right for B and wrong for A.

@@ -18,10 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
-	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 // TestKernelIdentity covers what depends on the kernel's own dentries and inodes.
@@ -362,20 +360,6 @@ func testDotComponentsNeedSearchPermission(t *testing.T, f fixture) {
 		require.ErrorIs(t, err, unix.EACCES)
 	}
 	knownbug.ExpectFailure(t, "realuse-9", err == nil, ".. in a link resolves without search permission")
-}
-
-func TestCachedPathObeysAnACL(t *testing.T) {
-	enableEntryCache := func(_ localcluster.Node, file *config.File) { file.Mount.EntryCache = true }
-	f := newFixture(t, testcluster.Start(t, testcluster.Options{MountCount: 2, Configure: enableEntryCache}))
-	runShell(t, f.a, `mkdir -p {open,denied}/run; touch {open,denied}/run/file; setfacl -m "u:$1:---" denied`,
-		fmt.Sprint(otherUser.id))
-	f.waitUntilPathIsCached(t, 1, f.b+"/open/run/file")
-	for range 50 {
-		for range 20 {
-			statPath(t, f.b+"/denied/run/file")
-		}
-		require.ErrorIs(t, otherUser.open(f.b+"/denied/run/file", os.O_RDONLY), unix.EACCES)
-	}
 }
 
 func TestStatAfterAPauseOfTheMountSeesAFinishedChmod(t *testing.T) {

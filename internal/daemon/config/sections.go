@@ -50,7 +50,6 @@ type Mount struct {
 	RootSquash        bool   `toml:"root_squash,omitempty"`
 	AllowOther        bool   `toml:"allow_other,omitempty"`
 	AllowSetID        bool   `toml:"allow_suid,omitempty"`
-	EntryCache        bool   `toml:"entry_cache,omitempty"`
 	KernelPermissions bool   `toml:"kernel_permissions,omitempty"`
 	AllowDevices      bool   `toml:"allow_devices,omitempty"`
 	NoExec            bool   `toml:"no_exec,omitempty"`

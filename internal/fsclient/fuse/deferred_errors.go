@@ -29,8 +29,7 @@ type deferredError struct {
 // directory at a dentry key.
 func (fs *fileSystem) canDeferError(header *fuse.InHeader, call systemcall.Call, at dentryKey) bool {
 	device, err := fs.getDevice()
-	// A cached entry below the directory needs no request.
-	if err != nil || fs.options.EntryCache || !call.NeedsRequestToSucceed() || call.MayEndAtDirectory(at.name) {
+	if err != nil || !call.NeedsRequestToSucceed() || call.MayEndAtDirectory(at.name) {
 		return false
 	}
 	// At a mount point the walk leaves this file system. /proc/PID/root leads into the user's other namespaces.

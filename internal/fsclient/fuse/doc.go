@@ -18,8 +18,7 @@
 //
 // The kernel never caches the entry of a file or an absent name, nor the attributes
 // of a directory, so each path walk is answered by linearizable reads or by leases
-// (N2, N5). With Options.EntryCache it caches the entries of busy directories, under
-// the rules of package entrycache. Mutations and saves ignore FUSE interrupts (F3).
+// (N2, N5). Mutations and saves ignore FUSE interrupts (F3).
 //
 // # Renames
 //

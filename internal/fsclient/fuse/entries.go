@@ -160,7 +160,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
-	if err := cmp.Or(err, fs.expireEntry(header, source, previous)); err != nil {
+	if err != nil {
 		return fs.toStatus(err)
 	}
 	source.parent.inode.lastRename.Store(new(ctx.startTime))

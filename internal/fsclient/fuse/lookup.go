@@ -9,7 +9,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
@@ -50,15 +49,6 @@ func (fs *fileSystem) lookUpName(
 	if fs.isReplacedDestination(ctx.thread, at) || fs.isCreatedName(ctx, caller, at) {
 		return fuse.ENOENT
 	}
-	var lookupStart entrycache.LookupStart
-	var isCacheable bool
-	var known *kernelNode
-	if fs.options.EntryCache && header.Pid != 0 {
-		known = fs.directoryNodes.get(at)
-	}
-	if known != nil {
-		lookupStart, isCacheable = fs.entries.BeginLookup(&known.entry, entrycache.Thread(header.Pid))
-	}
 	read, err := fs.readName(ctx, caller, at)
 	if status, isAnswered := fs.moveDisplacedDirectory(ctx, header, at, read.state, err, out); isAnswered {
 		return status
@@ -87,23 +77,14 @@ func (fs *fileSystem) lookUpName(
 	if err := fs.replyWithEntry(ctx, threadID(header.Pid), call, caller, at, state, out); err != nil {
 		return fs.toStatus(err)
 	}
-	if isCacheable && state.IsEntryLeased && nodeID(out.NodeId) == known.id {
-		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, lookupStart, at, state.LeaseRemaining))
-		if out.EntryTimeout() > 0 {
-			fs.confirmGrantAfterCall(ctx.thread)
-		}
-	}
 	n := fs.nodes.get(nodeID(out.NodeId))
 	if n.view != nil {
 		fs.recordFileRead(ctx.thread, n, read)
 		fs.prefetchSiblingStates(ctx, at.parent.inode, state)
 		out.SetAttrTimeout(max(out.AttrTimeout()-ctx.startTime.Sub(read.startTime), 0))
 	}
-	// The kernel's timeout starts with the reply, so a reply that has one must not wait.
-	if state.IsDirectory() && out.EntryTimeout() == 0 {
-		fs.prepareNextLookups(ctx, caller, n)
-	}
 	if state.IsDirectory() {
+		fs.prepareNextLookups(ctx, caller, n)
 		fs.recordDescent(ctx, n, depth+1)
 		fs.clearDeferredError(deferredErrorKey{ctx.thread, n.id})
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 )
 
@@ -29,10 +28,8 @@ type kernelNode struct {
 	// lookupCount is the kernel's reference count. replyCount also counts forgotten references.
 	lookupCount, replyCount uint64
 
-	// dentryKey and entry belong to a directory other than the root. Reading
-	// dentryKey needs no lock.
+	// dentryKey belongs to a directory other than the root. Reading it needs no lock.
 	dentryKey atomic.Pointer[dentryKey]
-	entry     entrycache.Entry
 	// hasSubdirectory is set once ".." can lead to the node.
 	hasSubdirectory atomic.Bool
 	isOverlayLayer  atomic.Bool

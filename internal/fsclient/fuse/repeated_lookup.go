@@ -88,9 +88,9 @@ func (state threadState) isOpening(at dentryKey) bool {
 
 // walksThroughParent reports whether prefix, with which the path of call begins, ends at a dentry key
 // and makes the kernel look up the key's parent first. That LOOKUP discards the thread's earlier reads,
-// so none of them belongs to an earlier call with the same arguments. A bind mount, a directory
-// descriptor or a cached entry would skip it.
+// so none of them belongs to an earlier call with the same arguments. A bind mount or a directory
+// descriptor would skip it.
 func (fs *fileSystem) walksThroughParent(thread threadID, call systemcall.Call, prefix string, at dentryKey) bool {
-	return !fs.options.EntryCache && at.parent.dentryKey.Load() != nil && strings.Contains(prefix, "/") &&
+	return at.parent.dentryKey.Load() != nil && strings.Contains(prefix, "/") &&
 		at.hasPath(fs.options.Path, call.MakePrefixAbsolute(prefix)) && procfs.SharesMountNamespace(thread)
 }

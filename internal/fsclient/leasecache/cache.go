@@ -50,8 +50,6 @@ type Cache struct {
 	isBatchRequested atomic.Bool
 	// releaseMutex serializes ReleaseRecalledKeys. It is acquired before mu.
 	releaseMutex sync.Mutex
-	// kernelWaitNs is that of namespacepb.RecallCursor.
-	kernelWaitNs atomic.Int64
 
 	mu     sync.RWMutex
 	shards map[ids.GroupID]*shardLeases
@@ -169,11 +167,6 @@ func (c *Cache) SetReleaseHook(hook func(leasepb.Key)) {
 	c.releaseHook.Store(&hook)
 }
 
-// RecordKernelWait keeps leaders from counting duration, a part of the release hook, as latency of the link.
-func (c *Cache) RecordKernelWait(duration time.Duration) {
-	c.kernelWaitNs.Add(int64(duration))
-}
-
 func (c *Cache) runReleaseHook(keys ...leasepb.Key) {
 	if hook := c.releaseHook.Load(); hook != nil {
 		for _, key := range keys {
@@ -201,7 +194,6 @@ func (c *Cache) ReleaseRecalledKeys() map[uint32]*namespacepb.RecallCursor {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for group, cursor := range cursors {
-		cursor.KernelWaitNs = c.kernelWaitNs.Load()
 		if c.shards[ids.GroupID(group)].acknowledged = cursor; cursor.Sequence == 0 {
 			delete(cursors, group)
 		}

@@ -135,9 +135,7 @@ func New(options Options) *Client {
 // SetLeaseReleaseHook is leasecache.Cache.SetReleaseHook.
 func (c *Client) SetLeaseReleaseHook(hook func(leasepb.Key)) {
 	c.leases.SetReleaseHook(func(key leasepb.Key) {
-		start := time.Now()
 		hook(key)
-		c.leases.RecordKernelWait(time.Since(start))
 		c.renewReaderLease(key)
 	})
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 )
@@ -319,15 +318,4 @@ func TestN1WaitingMutationDoesNotSupersedeACancel(t *testing.T) {
 	defer cancel()
 	_, err := client.Truncate(ctx, nil, destination, 0)
 	fserrtest.RequireKind(t, err, fserr.Unavailable)
-}
-
-func TestAcknowledgementReportsTheWaitForTheKernel(t *testing.T) {
-	const entryTimeout = 20 * time.Millisecond
-	client, _ := newScriptedClient(t)
-	client.SetLeaseReleaseHook(func(leasepb.Key) { time.Sleep(entryTimeout) })
-	client.leases.ApplyRecalls(1, &namespacepb.LeaseUpdate{
-		Cursor:  &namespacepb.RecallCursor{Term: 1, Sequence: 1},
-		Recalls: []*namespacepb.LeaseKey{leasepb.MakeEntryKey(ids.RootInode, "name").Encode()},
-	})
-	require.GreaterOrEqual(t, client.leases.ReleaseRecalledKeys()[1].KernelWaitNs, int64(entryTimeout))
 }
