@@ -26,4 +26,18 @@ that commit, other costs bounded the wave.
 unlike `local` it grows with the cluster. Spreading by measured load, as first planned, was not built: a run creates its
 long-lived directories before its load appears, and files never move, so the signal would come too late.
 
-A busy tree that is deep and has fewer than 17 subdirectories everywhere stays on one shard. Use `spread` for that.
+## Deep trees, and overloaded shards
+
+A project of 12 x 12 x 4 directories had all 576 leaves on one shard, because no directory had 17 subdirectories.
+
+| Option | Judgement |
+| --- | --- |
+| The shard's load and size alone | Too late for that project: its 732 directories precede its load, and do not change the size of a shard with millions of inodes. Kept for trees that grow while they are used |
+| Count the new directories of each slot per minute | By arithmetic, 1,000 jobs a second with three subdirectories each put 44 into every slot, so all of those would spread |
+| Count them per subtree in the inode | A new format, and a write to the subtree's root at each mkdir |
+| **Count them per subtree in the leader's memory** | Chosen. A new leader forgets the counts, which keeps up to 32 more directories together |
+| The less loaded of two random shards as the destination | With an even load it ranks by noise, and gives one shard twice its share until the next measurement. A random slot is redrawn only if its shard is overloaded |
+
+A directory that spreads starts a new count, so the leaves usually stay with their parents: `TestLargeNarrowTreeSpreadsOverAllShards` requires that of
+nine in ten. An rmdir lowers the count, so a lock directory does not start to spread. The control leader already had each shard's request rate and
+inode count, and returns the overloaded shards with the metadata nodes' heartbeats.
