@@ -14,8 +14,9 @@ func init() { registerCommand(groupNodes, newMountCommand) }
 
 func newMountCommand(options *globalOptions) *cobra.Command {
 	var (
-		flagValues                    config.Mount
-		isBackground, isPathImmutable bool
+		flagValues   config.Mount
+		mountOptions daemon.MountOptions
+		isBackground bool
 	)
 	command := &cobra.Command{
 		Use:   "mount [PATH]",
@@ -43,11 +44,13 @@ that are open keep working until they are closed.`,
 		section.AllowDevices = section.AllowDevices || flagValues.AllowDevices
 		section.NoExec = section.NoExec || flagValues.NoExec
 		section.NoAccessTimes = section.NoAccessTimes || flagValues.NoAccessTimes
-		return daemon.RunMount(ctx, file, isPathImmutable)
+		return daemon.RunMount(ctx, file, mountOptions)
 	})
 	flags := command.Flags()
 	flags.BoolVar(&isBackground, "background", false, "return once the file system is mounted")
-	flags.BoolVar(&isPathImmutable, "immutable-mount-point", false,
+	flags.BoolVar(&mountOptions.ReplacesRunningMount, "replace", false,
+		"replace the running mount at PATH, which serves its jobs until they end (needs root)")
+	flags.BoolVar(&mountOptions.IsPathImmutable, "immutable-mount-point", false,
 		"run chattr +i on the local directory, so that root's jobs cannot save there after an unmount")
 	flags.StringVar(&flagValues.Subdirectory, "subdirectory", "", "mount only this `directory` of the namespace")
 	flags.BoolVar(&flagValues.ReadOnly, "read-only", false, "refuse writes")

@@ -69,9 +69,10 @@ func markDescriptorsCloseOnExec() {
 }
 
 // reportReady lets the parent's StartInBackground return, or systemd's start of a unit with Type=notify.
-func reportReady() {
+// A successor also reports that it is the unit's main process now.
+func reportReady(isSuccessor bool) {
 	if socketPath := os.Getenv("NOTIFY_SOCKET"); socketPath != "" {
-		if err := notifyServiceManager(socketPath); err != nil {
+		if err := notifyServiceManager(socketPath, isSuccessor); err != nil {
 			slog.Error("cannot report the start to systemd", "socket", socketPath, "error", err)
 		}
 	}
@@ -87,13 +88,17 @@ func reportReady() {
 	}
 }
 
-func notifyServiceManager(socketPath string) error {
+func notifyServiceManager(socketPath string, isSuccessor bool) error {
 	connection, err := net.DialUnix("unixgram", nil, &net.UnixAddr{Name: socketPath})
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	_, err = connection.Write([]byte("READY=1"))
+	message := []byte("READY=1")
+	if isSuccessor {
+		message = fmt.Appendf(message, "\nMAINPID=%d", os.Getpid())
+	}
+	_, err = connection.Write(message)
 	return err
 }
 

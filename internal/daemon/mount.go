@@ -25,12 +25,17 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
+// MountOptions has the settings of a mount that no configuration file has. They are fields of fuse.Options.
+type MountOptions struct {
+	IsPathImmutable      bool
+	ReplacesRunningMount bool
+}
+
 // RunMount serves a mount until it is unmounted. It calls reportReady once the
 // mount serves. When ctx ends it stops, but goes on serving the files that are
 // still open, so that their writes are saved. Unless SIGINT ended ctx, the mount
 // point stays covered, because running jobs would save to the local disk beneath it.
-// isPathImmutable is the field of fuse.Options.
-func RunMount(ctx context.Context, file *config.File, isPathImmutable bool) error {
+func RunMount(ctx context.Context, file *config.File, options MountOptions) error {
 	if file.Mount.Path == "" {
 		return errors.New("no mount point: pass a path or set the key mount.path")
 	}
@@ -45,6 +50,10 @@ func RunMount(ctx context.Context, file *config.File, isPathImmutable bool) erro
 	heapgoal.Start()
 	ctxtime.WatchPauses()
 	markDescriptorsCloseOnExec()
+	stopCtx := ctx
+	// The end of ctx leaves the addresses and the disk cache to a successor.
+	ctx, releaseResources := context.WithCancel(ctx)
+	defer releaseResources()
 	return runProcess(ctx, file, pki.RoleClient|pki.RoleAdmin, func(p *process) error {
 		lifecycle.AbortKilledMounts(p.logger)
 		if err := procfs.WatchForks(); err != nil {
@@ -81,7 +90,7 @@ func RunMount(ctx context.Context, file *config.File, isPathImmutable bool) erro
 		go memorybudget.WatchBudget(watchContext, p.logger, client.Files.ApplyBudget)
 		server, err := fuse.Start(client, fuse.Options{
 			Path:              file.Mount.Path,
-			IsPathImmutable:   isPathImmutable,
+			IsPathImmutable:   options.IsPathImmutable,
 			Subdirectory:      file.Mount.Subdirectory,
 			ReadOnly:          file.Mount.ReadOnly || !p.endpoint.Identity.Scope.AllowsWrites(),
 			RootSquash:        file.Mount.RootSquash,
@@ -97,22 +106,33 @@ func RunMount(ctx context.Context, file *config.File, isPathImmutable bool) erro
 			CallHandler:       selfservice.ServeCall,
 			Logger:            p.logger,
 			Registerer:        p.registry,
+
+			ReplacesRunningMount: options.ReplacesRunningMount,
+			ReportReady: func() {
+				p.logger.Info("mounted", "path", file.Mount.Path)
+				reportReady(options.ReplacesRunningMount)
+			},
 		})
 		if err != nil {
 			return err
 		}
-		p.logger.Info("mounted", "path", file.Mount.Path)
-		reportReady()
-		stop := context.AfterFunc(ctx, func() {
+		go func() {
+			select {
+			case <-server.Replaced():
+				releaseResources()
+			case <-ctx.Done():
+			}
+			if err := client.CloseDiskCache(); err != nil {
+				p.logger.Error("cannot close the disk cache", "error", err)
+			}
+		}()
+		stop := context.AfterFunc(stopCtx, func() {
 			signal.Stop(interrupts) // This waits for a signal that is being delivered.
 			if len(interrupts) == 0 {
 				p.logger.Info("the mount point gives ENOTCONN until the next start or umount", "path", file.Mount.Path)
 				server.Stop()
 			} else if err := server.Unmount(); err != nil {
 				p.logger.Error("unmount failed", "error", err)
-			}
-			if err := client.CloseDiskCache(); err != nil {
-				p.logger.Error("cannot close the disk cache", "error", err)
 			}
 		})
 		defer stop()

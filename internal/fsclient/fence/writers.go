@@ -71,6 +71,7 @@ func (r *Registry) leaveUnusedWriterDirectory() {
 	defer r.writerDirectoryMu.Unlock()
 	if directory := r.writerDirectory.Load(); directory != nil && !r.isStopping && !r.hasOtherMount(*directory) {
 		r.writerDirectory.Store(nil)
+		r.writerRecords.Clear()
 		_ = os.RemoveAll(*directory) // The next start repeats it.
 	}
 }
@@ -85,8 +86,11 @@ func (r *Registry) MarkStopping() {
 	}
 }
 
-// Close removes the records of writers, unless another mount needs them.
-func (r *Registry) Close() {
+// CancelStopping undoes MarkStopping, and removes the records of writers unless another mount needs them. r may be nil.
+func (r *Registry) CancelStopping() {
+	if r == nil {
+		return
+	}
 	r.writerDirectoryMu.Lock()
 	r.isStopping = false
 	r.writerDirectoryMu.Unlock()

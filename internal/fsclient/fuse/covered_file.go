@@ -83,7 +83,7 @@ func (fs *fileSystem) recordDentry(n *kernelNode, at dentryKey, mounter *procfs.
 func (fs *fileSystem) mustKeepNode(
 	dentry fileDentry, thread threadID, call systemcall.Call, kind openfile.ViewKind,
 ) (bool, error) {
-	device, err := readDeviceNumber(fs.options.Path)
+	device, err := readDeviceNumber(fs.getRootPath())
 	if err != nil {
 		return false, nil // The mount is detached.
 	}

@@ -225,7 +225,7 @@ func getHiddenName(directory *kernelNode) string {
 
 // runMoveHelper looks up path, which starts at the mount's root, in a child process whose LOOKUP returns directory.
 func (fs *fileSystem) runMoveHelper(ctx context.Context, directory *kernelNode, path string) error {
-	root := fs.options.Path
+	root := fs.getRootPath()
 	child := exec.CommandContext(ctx, "/bin/sh", "-c", moveScript, "vulcan-move", root+path, root+"/"+moveEndName)
 	child.Env, child.Dir = []string{}, "/"
 	input, err := child.StdinPipe()

@@ -39,7 +39,7 @@ func (fs *fileSystem) refreshHelperDirectory(ctx context.Context) {
 		return
 	}
 	finished := directory.refreshes.DoChan("", func() (any, error) {
-		err := lookUpInChildProcess(filepath.Join(fs.options.Path, helperDirectoryName))
+		err := lookUpInChildProcess(filepath.Join(fs.getRootPath(), helperDirectoryName))
 		directory.lastRefresh.Store(new(time.Now()))
 		return nil, err
 	})

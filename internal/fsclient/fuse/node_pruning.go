@@ -53,7 +53,7 @@ func (fs *fileSystem) runNodePruning(ctx context.Context) {
 		if len(nodes) <= maxCount {
 			continue
 		}
-		if err := dropUnusedDentries(fs.options.Path); err != nil {
+		if err := dropUnusedDentries(fs.getRootPath()); err != nil {
 			fs.options.Logger.Warn("the kernel's cached directories exceed the mount's memory limit; "+
 				"raise the limit, or mount as root", "node_count", len(nodes), "error", err)
 			ctxtime.Sleep(ctx, time.Minute)

@@ -130,7 +130,7 @@ func (l *pageLoader) waitForBatch(ctx context.Context, timeout <-chan time.Time)
 
 // runPageLoaderProcess runs one child for batch and its successors, until it is idle.
 func (fs *fileSystem) runPageLoaderProcess(ctx context.Context, batch pageBatch) error {
-	child := exec.CommandContext(ctx, "/proc/self/exe", filepath.Join(fs.options.Path, aliasPrefix))
+	child := exec.CommandContext(ctx, "/proc/self/exe", filepath.Join(fs.getRootPath(), aliasPrefix))
 	child.Args[0] = pageLoaderProgram
 	input, err := child.StdinPipe()
 	if err != nil {

@@ -64,7 +64,7 @@ func (fs *fileSystem) retainPages(n *kernelNode, byteCount int) {
 	go func() {
 		aliasSlots <- struct{}{}
 		defer func() { <-aliasSlots }()
-		path := filepath.Join(fs.options.Path, aliasPrefix+strconv.FormatUint(uint64(n.id), 10))
+		path := filepath.Join(fs.getRootPath(), aliasPrefix+strconv.FormatUint(uint64(n.id), 10))
 		if err := lookUpInChildProcess(path); err != nil {
 			fs.options.Logger.Debug("cannot create the alias that retains cached pages", "path", path, "error", err)
 		} else {

@@ -1,15 +1,12 @@
 package fuse
 
 import (
-	"fmt"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/cachehelper"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
@@ -63,11 +60,7 @@ func (fs *fileSystem) isMountPointWritable() bool {
 // retainHelperMount keeps a writable copy of a read-only mount for package cachehelper, until the process exits. It
 // runs when the mount stops, because the kernel copies no mount that a successor has detached.
 func (fs *fileSystem) retainHelperMount() {
-	if !fs.options.ReadOnly || fs.helperMountPath.Load() != nil {
-		return
-	}
-	// After an error the helper uses the descriptors of programs.
-	if clone, err := cachehelper.CloneWritableMount(unix.AT_FDCWD, fs.options.Path); err == nil {
-		fs.helperMountPath.Store(new(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), clone)))
+	if fs.options.ReadOnly {
+		_ = fs.retainMountCopy() // After an error the helper uses the descriptors of programs.
 	}
 }

@@ -14,6 +14,15 @@ import (
 // ListMountPoints returns the entries of the file system device on which something is mounted, as paths from that
 // file system's root. It reads the mount namespaces of the visible processes that isSelected accepts.
 func ListMountPoints(device uint64, isSelected func(ThreadID) bool) (paths []string) {
+	for _, mounts := range ListMountTables(isSelected) {
+		paths = append(paths, selectMountPoints(mounts, device)...)
+	}
+	return paths
+}
+
+// ListMountTables returns each distinct mount table of the visible processes that isSelected accepts, by one of them.
+func ListMountTables(isSelected func(ThreadID) bool) map[ThreadID][]*mountinfo.Info {
+	tables := make(map[ThreadID][]*mountinfo.Info)
 	type mountTableID struct{ namespace, root string }
 	isRead := make(map[mountTableID]bool)
 	hasProcess(func(process ThreadID) bool {
@@ -26,11 +35,11 @@ func ListMountPoints(device uint64, isSelected func(ThreadID) bool) (paths []str
 		if table := (mountTableID{namespace, root}); !isRead[table] {
 			mounts := readMounts(process)
 			isRead[table] = table.namespace != "" && len(mounts) > 0
-			paths = append(paths, selectMountPoints(mounts, device)...)
+			tables[process] = mounts
 		}
 		return false
 	})
-	return paths
+	return tables
 }
 
 // ListOwnMountPoints is ListMountPoints for the mount namespace of thread.

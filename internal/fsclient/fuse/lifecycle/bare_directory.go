@@ -71,9 +71,9 @@ func mountOnBareDirectory(path string, mount func() error) (hiddenNames []string
 }
 
 // MakeDirectoryImmutable makes the bare directory refuse root's files too, as chattr +i does. It must precede Attach,
-// and does nothing while a dead mount covers the directory.
+// and does nothing while an earlier mount covers the directory.
 func (m *Mount) MakeDirectoryImmutable() error {
-	if m.coversDeadMount {
+	if m.coversMount {
 		return nil
 	}
 	directory, err := os.Open(m.path)

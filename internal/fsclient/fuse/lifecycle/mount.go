@@ -5,6 +5,7 @@ package lifecycle
 import (
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,14 +26,32 @@ const (
 type Mount struct {
 	path   string
 	logger *slog.Logger
-	// coversDeadMount is set if the mount of a killed process remains beneath this one.
-	coversDeadMount bool
+	// coversMount is set if path had the mount of an earlier process. coveredCount of those remain beneath this one.
+	coversMount  bool
+	coveredCount int
+	// predecessor is the connection to a running mount that this one replaces, or nil.
+	predecessor net.Conn
+	// device is st_dev, or 0 if that is unknown.
+	device uint64
 	// abortFile ends the connection. It is nil if the mount has no watchdog.
 	abortFile *os.File
 }
 
 // PrepareMount checks that this process can mount at path.
 func PrepareMount(path string, logger *slog.Logger) (*Mount, error) {
+	m, err := newMount(path, logger)
+	if err != nil {
+		return nil, err
+	}
+	if m.coversMount = isDeadMount(m.path); !m.coversMount {
+		if err := checkMountPoint(m.path); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+func newMount(path string, logger *slog.Logger) (*Mount, error) {
 	resolvedPath, err := resolveMountPoint(path)
 	if err != nil {
 		return nil, fmt.Errorf("resolve mount point %q: %w", path, err)
@@ -43,13 +62,7 @@ func PrepareMount(path string, logger *slog.Logger) (*Mount, error) {
 	if err := placeholder.Remove(resolvedPath); err != nil {
 		return nil, err
 	}
-	m := &Mount{path: resolvedPath, logger: logger, coversDeadMount: isDeadMount(resolvedPath)}
-	if !m.coversDeadMount {
-		if err := checkMountPoint(m.path); err != nil {
-			return nil, err
-		}
-	}
-	return m, nil
+	return &Mount{path: resolvedPath, logger: logger}, nil
 }
 
 // resolveMountPoint returns an absolute path whose last component is no symbolic link. The kernel would ask a dead
@@ -76,7 +89,7 @@ func (m *Mount) GetPath() string { return m.path }
 
 // Attach calls mount, and keeps jobs out of the local directory meanwhile.
 func (m *Mount) Attach(mount func(mountPoint string) error) error {
-	if os.Geteuid() == 0 && isDeadMount(m.path) {
+	if m.predecessor != nil || os.Geteuid() == 0 && isDeadMount(m.path) {
 		return mount(m.path)
 	}
 	hiddenNames, err := mountWithPlaceholder(m.path, mount)
@@ -91,13 +104,16 @@ func (m *Mount) Attach(mount func(mountPoint string) error) error {
 // the kernel ends the connection.
 func (m *Mount) CompleteStart(getDevice func() (uint64, error), stopped <-chan struct{}) {
 	m.startWatchdog(getDevice, stopped)
-	m.coversDeadMount = m.coversDeadMount && countVulcanMounts(m.path) > 1
+	m.device, _ = getDevice() // The watchdog logs the error.
+	if m.coversMount {
+		m.coveredCount = countVulcanMounts(m.path) - 1
+	}
 }
 
-// RemoveCoveredMount follows the end of the connection. It detaches a dead mount that an unmount has uncovered.
+// RemoveCoveredMount follows the end of the connection. It detaches the dead mounts that an unmount has uncovered.
 func (m *Mount) RemoveCoveredMount() {
 	// After an abort, this mount is still attached, and path must stay covered.
-	if m.coversDeadMount && countVulcanMounts(m.path) == 1 {
+	if m.coveredCount > 0 && countVulcanMounts(m.path) == m.coveredCount {
 		if err := detachDeadMounts(m.path); err != nil {
 			m.logger.Error("the mount of a killed process remains", "error", err)
 		}

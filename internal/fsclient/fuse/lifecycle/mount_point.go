@@ -74,7 +74,7 @@ func checkMountPoint(path string) error {
 		return fmt.Errorf("mount point %q is not a directory", path)
 	}
 	if countVulcanMounts(path) > 0 {
-		return fmt.Errorf("mount point %q already has a running Vulcan mount", path)
+		return fmt.Errorf("mount point %q already has a running Vulcan mount, which --replace would replace", path)
 	}
 	return nil
 }
