@@ -1,26 +1,32 @@
 # Reloading a mount
 
-**No reload is implemented.** This analysis comes from reading the restart code and its tests. Nothing in it was prototyped or measured.
-
 An upgrade should leave running jobs their working directories, open files, locks and bind mounts. A restart does not: a stopping
 mount answers `ENOTCONN` for its root, and exits with its last handle, although working directories and bind mounts may remain.
 
 | Option | Assessment |
 | --- | --- |
-| The predecessor serves until the kernel ends its connection | A small change, but a job's relative and absolute paths then lead into two mounts |
+| **The predecessor stays beneath its successor, and serves its users** | Chosen. It has no state that must pass between releases, and each of its limits gives an error |
+| The same, but detached, so that the kernel ends the connection | `getcwd` fails in a detached mount. Moved elsewhere, it would return a path that disappears later |
 | The same, without the restart fence | The job would read the saved version of a file that it is writing, which is a wrong answer |
-| The same, and the successor forwards the files that the predecessor has open | One working copy, but still two kernel inodes, whose shared mappings have separate pages |
-| The predecessor hands over its FUSE connection | One superblock, no mount call and no fence. Node ids, handles, working copies, locks and the session must pass between releases |
+| The successor redirects a writer by a symbolic link into the predecessor | SQLite opens with `O_NOFOLLOW`, and `lstat` and `rename` cannot be redirected |
+| The successor takes the FUSE connection, and forwards the requests for open files | One superblock, so no `EXDEV`. But two processes would each track the kernel's dentries, and a disagreement detaches mounts silently |
+| The predecessor hands over its connection and all state | The only option that hinders no job. Every later change to package `openfile` would have to keep that state's format |
 
-Two tests state what the first option would cost. In `TestJobThatSpansARestartGetsNoStaleVersion`, a job gets `ESTALE` from `open`, `stat`
-and `truncate` by absolute path of a file that it is writing, even one that it creates by relative path after the restart. In
-`TestDatabaseIsNotSplitBetweenAMountAndItsSuccessor`, a database in use in one mount is refused in the other. So only the handover can
-leave every job unhindered. The first option should suffice for jobs whose paths all stay in one bind mount.
+Only the first was built. Its cost is that a job's relative and absolute paths lead into two mounts, with `EXDEV` between them, and `ESTALE`
+for a file that it is writing in the other. Saving that file on demand would remove the `ESTALE`, but publish a partial rewrite (resumes-1).
 
-## What the first option needs
+## Details
 
-- `lifecycle.PrepareMount`, `Mount.Attach` and `mountAsRoot` replace only a dead mount. They must replace a running one, and only once the
-  successor can serve, so that a failed start leaves the predecessor attached.
-- Before Linux 6.5 the successor is attached on top, so each reload leaves another covered mount, whose connection does not end by itself.
-- The predecessor calls `MarkStopping` first, but not `Server.Stop`, and reverts that if the successor fails.
-- The predecessor releases the disk cache and its addresses, and reports the successor to systemd as `MAINPID`.
+- **The handshake is a socket in `/run`.** The predecessor must record its writers before the successor serves, and undo that if the successor
+  dies. A signal has no reply. An ioctl on the root needs a permission that `root_squash` can deny.
+- **The last user.** The predecessor checks its handles, then the working directories and mount tables in `/proc`. It then lets the kernel
+  free the unused dentries, and exits if only the root's nodes remain. That check is exact below the root. It comes last, because it
+  drops cached pages. A process that holds only the root, by `O_PATH` or invisibly, gets `ENOTCONN`.
+- **Propagation stays on.** With a private predecessor, each service with `PrivateTmp` would keep a copy of it for ever. Only a namespace in
+  which the successor would hide another mount is made private.
+- **Covered mounts accumulate,** because the kernel unmounts only the top one. A restart removes them.
+- **A bug found on the way.** The fence kept its table of recorded writers after it had removed their directory, so a second restart did not
+  record them again.
+
+The unit was run under systemd 252 on Linux 6.1: a reload beside a job, the change of the main process, a kill of the successor with its automatic
+restart, a restart and a stop.
