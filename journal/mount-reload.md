@@ -24,6 +24,10 @@ for a file that it is writing in the other. Saving that file on demand would rem
   drops cached pages. A process that holds only the root, by `O_PATH` or invisibly, gets `ENOTCONN`.
 - **Propagation stays on.** With a private predecessor, each service with `PrivateTmp` would keep a copy of it for ever. Only a namespace in
   which the successor would hide another mount is made private.
+- **Renames in progress.** A wave with 12 reloads of one of its two mounts had 7 failed jobs of 3,000: the successor attached between the two
+  path walks of a `rename`. Answering the first walk with `ESTALE` would repeat it, but would also invalidate dentries that are in use. So the
+  predecessor first holds every other request until those walks have ended. With that, 24 reloads failed none of 4,000 jobs, and the
+  longest call took 0.21 s.
 - **Covered mounts accumulate,** because the kernel unmounts only the top one. A restart removes them.
 - **A bug found on the way.** The fence kept its table of recorded writers after it had removed their directory, so a second restart did not
   record them again.

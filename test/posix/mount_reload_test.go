@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
@@ -106,6 +108,31 @@ fcntl.flock(open("lock", O_RDWR | O_CREAT), fcntl.LOCK_EX)`, append(steps, "_exi
 	require.Equal(t, "first second", loadFile(t, f.a+"/task/log"))
 }
 
+func TestRenamesByAbsolutePathContinueThroughReloads(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var renamers errgroup.Group
+	for index := range 4 {
+		directory := fmt.Sprint(f.a, "/", index, strings.Repeat("/level", 40)) // Most of a call is then its two walks.
+		require.NoError(t, os.MkdirAll(directory, 0o755))
+		source, destination := directory+"/a", directory+"/b"
+		saveFile(t, source, "content")
+		renamers.Go(func() (err error) {
+			for ; err == nil && ctx.Err() == nil; source, destination = destination, source {
+				err = unix.Rename(source, destination)
+			}
+			return err
+		})
+	}
+	for range 3 {
+		reloadMount(t, f)
+	}
+	cancel()
+	require.NoError(t, renamers.Wait())
+}
+
 func TestReplacedMountWaitsForEachKindOfUser(t *testing.T) {
 	requireRoot(t)
 	f := newFixture(t, startCluster(t))
@@ -131,7 +158,8 @@ func TestReplacedMountWaitsForEachKindOfUser(t *testing.T) {
 	require.NoError(t, unix.Unmount(volume, 0))
 
 	waitForRemainingUser(t, f, "a reference")
-	require.Equal(t, "through the volume", loadFile(t, fmt.Sprintf("/proc/self/fd/%d/other/created/file", reference.Fd())))
+	referencePath := fmt.Sprint("/proc/self/fd/", reference.Fd())
+	require.Equal(t, "through the volume", loadFile(t, referencePath+"/other/created/file"))
 	require.NoError(t, reference.Close())
 	waitUntil(t, "the first mount has exited", func() bool { return hasMountExited(first) })
 }

@@ -111,6 +111,7 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 		d.sendReply(header, encodeReplyHeader(nil, header, statusNotConnected, 0))
 		return
 	}
+	d.fs.waitDuringPause(header)
 	protocol := d.protocol
 	if d.fs.isHelperRequest(request) {
 		protocol = d.helperProtocol

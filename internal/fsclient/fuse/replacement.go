@@ -29,11 +29,13 @@ func (s *Server) PrepareReplacement() error {
 		return fmt.Errorf("copy the running mount: %w", err)
 	}
 	s.fs.files.MarkStopping()
+	s.fs.pauseRequests()
 	return nil
 }
 
 // FinishReplacement implements lifecycle.Predecessor.
 func (s *Server) FinishReplacement(isReplaced bool) {
+	s.fs.resumeRequests()
 	select {
 	case <-s.replaced: // An unmount of the first successor has uncovered this mount.
 		return

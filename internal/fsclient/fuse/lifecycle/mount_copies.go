@@ -71,8 +71,8 @@ func makePrivate(process procfs.ThreadID, mount *mountinfo.Info) error {
 		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNS); err != nil {
 			return os.NewSyscallError("setns", err)
 		}
-		attributes := &unix.MountAttr{Propagation: unix.MS_PRIVATE}
-		return os.NewSyscallError("mount_setattr", unix.MountSetattr(int(root.Fd()), "", unix.AT_EMPTY_PATH, attributes))
+		err := unix.MountSetattr(int(root.Fd()), "", unix.AT_EMPTY_PATH, &unix.MountAttr{Propagation: unix.MS_PRIVATE})
+		return os.NewSyscallError("mount_setattr", err)
 	})
 }
 

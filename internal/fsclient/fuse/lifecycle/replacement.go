@@ -116,14 +116,14 @@ func (m *Mount) connectToPredecessor() error {
 	if countVulcanMounts(m.path) == 0 {
 		return errors.New("it has no Vulcan mount")
 	}
+	if err := protectNestedMounts(top); err != nil {
+		return err
+	}
 	connection, err := net.Dial("unix", getSocketPath(getDevice(top)))
 	if err != nil {
 		return fmt.Errorf("it is not running, not root's, or of a release before 0.6.0; restart it instead: %w", err)
 	}
-	if err = waitForPreparation(connection); err == nil {
-		err = protectNestedMounts(top)
-	}
-	if err != nil {
+	if err := waitForPreparation(connection); err != nil {
 		connection.Close()
 		return err
 	}
