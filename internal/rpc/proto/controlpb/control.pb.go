@@ -318,7 +318,11 @@ type RenewSessionRequest struct {
 	WaitNanoseconds int64  `protobuf:"varint,5,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
 	Incarnation     string `protobuf:"bytes,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The highest format version that the client supports. Absent for version 1.
-	NewestFormat  uint32 `protobuf:"varint,15,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	NewestFormat uint32 `protobuf:"varint,15,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// From format 6: the latest RenewSessionResponse.census. The leader also answers when it has another.
+	KnownCensus *uint64 `protobuf:"varint,30,opt,name=known_census,json=knownCensus,proto3,oneof" json:"known_census,omitempty"`
+	// Sent after each new census, until a renewal succeeds.
+	CensusAnswer  *CensusAnswer `protobuf:"bytes,31,opt,name=census_answer,json=censusAnswer,proto3" json:"census_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,9 +406,25 @@ func (x *RenewSessionRequest) GetNewestFormat() uint32 {
 	return 0
 }
 
+func (x *RenewSessionRequest) GetKnownCensus() uint64 {
+	if x != nil && x.KnownCensus != nil {
+		return *x.KnownCensus
+	}
+	return 0
+}
+
+func (x *RenewSessionRequest) GetCensusAnswer() *CensusAnswer {
+	if x != nil {
+		return x.CensusAnswer
+	}
+	return nil
+}
+
 type RenewSessionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Identifies the leader's latest census of open writers, or is 0.
+	Census uint64 `protobuf:"varint,30,opt,name=census,proto3" json:"census,omitempty"`
+	Epoch  uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// A delta against known_map_version. Absent if there is no change.
 	Map           *ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -439,6 +459,13 @@ func (x *RenewSessionResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RenewSessionResponse.ProtoReflect.Descriptor instead.
 func (*RenewSessionResponse) Descriptor() ([]byte, []int) {
 	return file_controlpb_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RenewSessionResponse) GetCensus() uint64 {
+	if x != nil {
+		return x.Census
+	}
+	return 0
 }
 
 func (x *RenewSessionResponse) GetEpoch() uint64 {
@@ -1930,7 +1957,7 @@ var File_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/control.proto\x12\x0evulcan.control\x1a\x1ccontrolpb/certificates.proto\x1a\x12controlpb/gc.proto\x1a\x15controlpb/links.proto\x1a\x13controlpb/map.proto\"\xd1\x01\n" +
+	"\x17controlpb/control.proto\x12\x0evulcan.control\x1a\x1ccontrolpb/certificates.proto\x1a\x12controlpb/gc.proto\x1a\x15controlpb/links.proto\x1a\x13controlpb/map.proto\x1a\x17controlpb/writers.proto\"\xd1\x01\n" +
 	"\rGetMapRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\"\n" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12)\n" +
@@ -1951,7 +1978,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x128\n" +
-	"\x18renewal_wait_nanoseconds\x18\x03 \x01(\x03R\x16renewalWaitNanoseconds\"\x96\x02\n" +
+	"\x18renewal_wait_nanoseconds\x18\x03 \x01(\x03R\x16renewalWaitNanoseconds\"\x92\x03\n" +
 	"\x13RenewSessionRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12!\n" +
@@ -1961,8 +1988,12 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x11known_map_version\x18\x04 \x01(\x04R\x0fknownMapVersion\x12)\n" +
 	"\x10wait_nanoseconds\x18\x05 \x01(\x03R\x0fwaitNanoseconds\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\tR\vincarnation\x12#\n" +
-	"\rnewest_format\x18\x0f \x01(\rR\fnewestFormat\"Z\n" +
-	"\x14RenewSessionResponse\x12\x14\n" +
+	"\rnewest_format\x18\x0f \x01(\rR\fnewestFormat\x12&\n" +
+	"\fknown_census\x18\x1e \x01(\x04H\x00R\vknownCensus\x88\x01\x01\x12A\n" +
+	"\rcensus_answer\x18\x1f \x01(\v2\x1c.vulcan.control.CensusAnswerR\fcensusAnswerB\x0f\n" +
+	"\r_known_census\"r\n" +
+	"\x14RenewSessionResponse\x12\x16\n" +
+	"\x06census\x18\x1e \x01(\x04R\x06census\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"V\n" +
 	"\x13CloseSessionRequest\x12\x1d\n" +
@@ -2143,29 +2174,31 @@ var file_controlpb_control_proto_goTypes = []any{
 	(*RecordNamesRequest)(nil),       // 20: vulcan.control.RecordNamesRequest
 	(*RecordNamesResponse)(nil),      // 21: vulcan.control.RecordNamesResponse
 	(*ClusterMap)(nil),               // 22: vulcan.control.ClusterMap
-	(*SegmentCounts)(nil),            // 23: vulcan.control.SegmentCounts
-	(*GCCycle)(nil),                  // 24: vulcan.control.GCCycle
-	(*CertificateRecord)(nil),        // 25: vulcan.control.CertificateRecord
+	(*CensusAnswer)(nil),             // 23: vulcan.control.CensusAnswer
+	(*SegmentCounts)(nil),            // 24: vulcan.control.SegmentCounts
+	(*GCCycle)(nil),                  // 25: vulcan.control.GCCycle
+	(*CertificateRecord)(nil),        // 26: vulcan.control.CertificateRecord
 }
 var file_controlpb_control_proto_depIdxs = []int32{
 	22, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
-	22, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
-	22, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
-	12, // 3: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
-	11, // 4: vulcan.control.StorageReport.disks:type_name -> vulcan.control.DiskReport
-	23, // 5: vulcan.control.TransferReport.segments:type_name -> vulcan.control.SegmentCounts
-	10, // 6: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
-	22, // 7: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
-	24, // 8: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
-	17, // 9: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
-	16, // 10: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
-	17, // 11: vulcan.control.MetadataHeartbeatRequest.followed_groups:type_name -> vulcan.control.GroupReport
-	25, // 12: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	23, // 1: vulcan.control.RenewSessionRequest.census_answer:type_name -> vulcan.control.CensusAnswer
+	22, // 2: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
+	22, // 3: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
+	12, // 4: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
+	11, // 5: vulcan.control.StorageReport.disks:type_name -> vulcan.control.DiskReport
+	24, // 6: vulcan.control.TransferReport.segments:type_name -> vulcan.control.SegmentCounts
+	10, // 7: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
+	22, // 8: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
+	25, // 9: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
+	17, // 10: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
+	16, // 11: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
+	17, // 12: vulcan.control.MetadataHeartbeatRequest.followed_groups:type_name -> vulcan.control.GroupReport
+	26, // 13: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_control_proto_init() }
@@ -2177,6 +2210,8 @@ func file_controlpb_control_proto_init() {
 	file_controlpb_gc_proto_init()
 	file_controlpb_links_proto_init()
 	file_controlpb_map_proto_init()
+	file_controlpb_writers_proto_init()
+	file_controlpb_control_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

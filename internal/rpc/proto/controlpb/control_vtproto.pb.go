@@ -116,6 +116,11 @@ func (m *RenewSessionRequest) CloneVT() *RenewSessionRequest {
 	r.WaitNanoseconds = m.WaitNanoseconds
 	r.Incarnation = m.Incarnation
 	r.NewestFormat = m.NewestFormat
+	r.CensusAnswer = m.CensusAnswer.CloneVT()
+	if rhs := m.KnownCensus; rhs != nil {
+		tmpVal := *rhs
+		r.KnownCensus = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -132,6 +137,7 @@ func (m *RenewSessionResponse) CloneVT() *RenewSessionResponse {
 		return (*RenewSessionResponse)(nil)
 	}
 	r := new(RenewSessionResponse)
+	r.Census = m.Census
 	r.Epoch = m.Epoch
 	r.Map = m.Map.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -714,6 +720,12 @@ func (this *RenewSessionRequest) EqualVT(that *RenewSessionRequest) bool {
 	if this.NewestFormat != that.NewestFormat {
 		return false
 	}
+	if p, q := this.KnownCensus, that.KnownCensus; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if !this.CensusAnswer.EqualVT(that.CensusAnswer) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -734,6 +746,9 @@ func (this *RenewSessionResponse) EqualVT(that *RenewSessionResponse) bool {
 		return false
 	}
 	if !this.Map.EqualVT(that.Map) {
+		return false
+	}
+	if this.Census != that.Census {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1714,6 +1729,25 @@ func (m *RenewSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CensusAnswer != nil {
+		size, err := m.CensusAnswer.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.KnownCensus != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KnownCensus))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.NewestFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
 		i--
@@ -1783,6 +1817,13 @@ func (m *RenewSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Census != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Census))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Map != nil {
 		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
@@ -3217,6 +3258,13 @@ func (m *RenewSessionRequest) SizeVT() (n int) {
 	if m.NewestFormat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
 	}
+	if m.KnownCensus != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.KnownCensus))
+	}
+	if m.CensusAnswer != nil {
+		l = m.CensusAnswer.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3233,6 +3281,9 @@ func (m *RenewSessionResponse) SizeVT() (n int) {
 	if m.Map != nil {
 		l = m.Map.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Census != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Census))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4555,6 +4606,62 @@ func (m *RenewSessionRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownCensus", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownCensus = &v
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CensusAnswer", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CensusAnswer == nil {
+				m.CensusAnswer = &CensusAnswer{}
+			}
+			if err := m.CensusAnswer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4661,6 +4768,25 @@ func (m *RenewSessionResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Census", wireType)
+			}
+			m.Census = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Census |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,6 +29,8 @@ func (request *MutateRequest) GetRoutingInode() ids.Inode {
 		inode = operation.SetXattr.GetInode()
 	case *MutateRequest_SetLock:
 		inode = operation.SetLock.GetInode()
+	case *MutateRequest_ChangeSeal:
+		inode = operation.ChangeSeal.GetInode()
 	case *MutateRequest_Cancel:
 		inode = operation.Cancel.GetInode()
 	}

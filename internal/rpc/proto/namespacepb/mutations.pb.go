@@ -157,6 +157,7 @@ type MutateRequest struct {
 	//	*MutateRequest_SetXattr
 	//	*MutateRequest_SetLock
 	//	*MutateRequest_Cancel
+	//	*MutateRequest_ChangeSeal
 	Operation isMutateRequest_Operation `protobuf_oneof:"operation"`
 	// The leader removes this field before it logs the request.
 	Lease *LeaseRequest `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -307,6 +308,15 @@ func (x *MutateRequest) GetCancel() *Cancel {
 	return nil
 }
 
+func (x *MutateRequest) GetChangeSeal() *ChangeSeal {
+	if x != nil {
+		if x, ok := x.Operation.(*MutateRequest_ChangeSeal); ok {
+			return x.ChangeSeal
+		}
+	}
+	return nil
+}
+
 func (x *MutateRequest) GetLease() *LeaseRequest {
 	if x != nil {
 		return x.Lease
@@ -365,6 +375,10 @@ type MutateRequest_Cancel struct {
 	Cancel *Cancel `protobuf:"bytes,12,opt,name=cancel,proto3,oneof"`
 }
 
+type MutateRequest_ChangeSeal struct {
+	ChangeSeal *ChangeSeal `protobuf:"bytes,30,opt,name=change_seal,json=changeSeal,proto3,oneof"`
+}
+
 func (*MutateRequest_Create) isMutateRequest_Operation() {}
 
 func (*MutateRequest_Link) isMutateRequest_Operation() {}
@@ -384,6 +398,8 @@ func (*MutateRequest_SetXattr) isMutateRequest_Operation() {}
 func (*MutateRequest_SetLock) isMutateRequest_Operation() {}
 
 func (*MutateRequest_Cancel) isMutateRequest_Operation() {}
+
+func (*MutateRequest_ChangeSeal) isMutateRequest_Operation() {}
 
 type MutateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1706,7 +1722,7 @@ var File_namespacepb_mutations_proto protoreflect.FileDescriptor
 
 const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\n" +
-	"\x1bnamespacepb/mutations.proto\x12\x10vulcan.namespace\x1a\x19namespacepb/history.proto\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"\x85\x06\n" +
+	"\x1bnamespacepb/mutations.proto\x12\x10vulcan.namespace\x1a\x19namespacepb/history.proto\x1a\x18namespacepb/leases.proto\x1a\x16namespacepb/seal.proto\x1a\x17namespacepb/types.proto\"\xc6\x06\n" +
 	"\rMutateRequest\x12,\n" +
 	"\x02id\x18\x01 \x01(\v2\x1c.vulcan.namespace.MutationIDR\x02id\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x122\n" +
@@ -1721,7 +1737,9 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\tset_xattr\x18\n" +
 	" \x01(\v2\x1a.vulcan.namespace.SetXattrH\x00R\bsetXattr\x126\n" +
 	"\bset_lock\x18\v \x01(\v2\x19.vulcan.namespace.SetLockH\x00R\asetLock\x122\n" +
-	"\x06cancel\x18\f \x01(\v2\x18.vulcan.namespace.CancelH\x00R\x06cancel\x124\n" +
+	"\x06cancel\x18\f \x01(\v2\x18.vulcan.namespace.CancelH\x00R\x06cancel\x12?\n" +
+	"\vchange_seal\x18\x1e \x01(\v2\x1c.vulcan.namespace.ChangeSealH\x00R\n" +
+	"changeSeal\x124\n" +
 	"\x05lease\x18( \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\x12!\n" +
 	"\fpartition_of\x182 \x01(\x04R\vpartitionOfB\v\n" +
 	"\toperation\"\xb8\x04\n" +
@@ -1890,15 +1908,16 @@ var file_namespacepb_mutations_proto_goTypes = []any{
 	(*Cancel)(nil),           // 15: vulcan.namespace.Cancel
 	(*MutationID)(nil),       // 16: vulcan.namespace.MutationID
 	(*Caller)(nil),           // 17: vulcan.namespace.Caller
-	(*LeaseRequest)(nil),     // 18: vulcan.namespace.LeaseRequest
-	(*InodeState)(nil),       // 19: vulcan.namespace.InodeState
-	(*Entry)(nil),            // 20: vulcan.namespace.Entry
-	(*Attributes)(nil),       // 21: vulcan.namespace.Attributes
-	(*LeaseUpdate)(nil),      // 22: vulcan.namespace.LeaseUpdate
-	(*Remover)(nil),          // 23: vulcan.namespace.Remover
-	(*AttributeChanges)(nil), // 24: vulcan.namespace.AttributeChanges
-	(*Extent)(nil),           // 25: vulcan.namespace.Extent
-	(*Lock)(nil),             // 26: vulcan.namespace.Lock
+	(*ChangeSeal)(nil),       // 18: vulcan.namespace.ChangeSeal
+	(*LeaseRequest)(nil),     // 19: vulcan.namespace.LeaseRequest
+	(*InodeState)(nil),       // 20: vulcan.namespace.InodeState
+	(*Entry)(nil),            // 21: vulcan.namespace.Entry
+	(*Attributes)(nil),       // 22: vulcan.namespace.Attributes
+	(*LeaseUpdate)(nil),      // 23: vulcan.namespace.LeaseUpdate
+	(*Remover)(nil),          // 24: vulcan.namespace.Remover
+	(*AttributeChanges)(nil), // 25: vulcan.namespace.AttributeChanges
+	(*Extent)(nil),           // 26: vulcan.namespace.Extent
+	(*Lock)(nil),             // 27: vulcan.namespace.Lock
 }
 var file_namespacepb_mutations_proto_depIdxs = []int32{
 	16, // 0: vulcan.namespace.MutateRequest.id:type_name -> vulcan.namespace.MutationID
@@ -1913,34 +1932,35 @@ var file_namespacepb_mutations_proto_depIdxs = []int32{
 	13, // 9: vulcan.namespace.MutateRequest.set_xattr:type_name -> vulcan.namespace.SetXattr
 	14, // 10: vulcan.namespace.MutateRequest.set_lock:type_name -> vulcan.namespace.SetLock
 	15, // 11: vulcan.namespace.MutateRequest.cancel:type_name -> vulcan.namespace.Cancel
-	18, // 12: vulcan.namespace.MutateRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	19, // 13: vulcan.namespace.MutateResponse.state:type_name -> vulcan.namespace.InodeState
-	20, // 14: vulcan.namespace.MutateResponse.entry:type_name -> vulcan.namespace.Entry
-	21, // 15: vulcan.namespace.MutateResponse.directory:type_name -> vulcan.namespace.Attributes
-	21, // 16: vulcan.namespace.MutateResponse.source_directory:type_name -> vulcan.namespace.Attributes
-	20, // 17: vulcan.namespace.MutateResponse.replaced:type_name -> vulcan.namespace.Entry
-	21, // 18: vulcan.namespace.MutateResponse.replaced_attributes:type_name -> vulcan.namespace.Attributes
-	22, // 19: vulcan.namespace.MutateResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
-	20, // 20: vulcan.namespace.Link.entry:type_name -> vulcan.namespace.Entry
-	21, // 21: vulcan.namespace.Link.attributes_hint:type_name -> vulcan.namespace.Attributes
-	23, // 22: vulcan.namespace.Remove.remover:type_name -> vulcan.namespace.Remover
-	20, // 23: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
-	21, // 24: vulcan.namespace.Rename.source_directory_hint:type_name -> vulcan.namespace.Attributes
-	21, // 25: vulcan.namespace.Rename.moved_directory_hint:type_name -> vulcan.namespace.Attributes
-	24, // 26: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
-	0,  // 27: vulcan.namespace.Commit.mode:type_name -> vulcan.namespace.CommitMode
-	25, // 28: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
-	25, // 29: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
-	24, // 30: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
-	10, // 31: vulcan.namespace.Commit.save:type_name -> vulcan.namespace.Save
-	1,  // 32: vulcan.namespace.Save.kind:type_name -> vulcan.namespace.SaveKind
-	12, // 33: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
-	26, // 34: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	18, // 12: vulcan.namespace.MutateRequest.change_seal:type_name -> vulcan.namespace.ChangeSeal
+	19, // 13: vulcan.namespace.MutateRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	20, // 14: vulcan.namespace.MutateResponse.state:type_name -> vulcan.namespace.InodeState
+	21, // 15: vulcan.namespace.MutateResponse.entry:type_name -> vulcan.namespace.Entry
+	22, // 16: vulcan.namespace.MutateResponse.directory:type_name -> vulcan.namespace.Attributes
+	22, // 17: vulcan.namespace.MutateResponse.source_directory:type_name -> vulcan.namespace.Attributes
+	21, // 18: vulcan.namespace.MutateResponse.replaced:type_name -> vulcan.namespace.Entry
+	22, // 19: vulcan.namespace.MutateResponse.replaced_attributes:type_name -> vulcan.namespace.Attributes
+	23, // 20: vulcan.namespace.MutateResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	21, // 21: vulcan.namespace.Link.entry:type_name -> vulcan.namespace.Entry
+	22, // 22: vulcan.namespace.Link.attributes_hint:type_name -> vulcan.namespace.Attributes
+	24, // 23: vulcan.namespace.Remove.remover:type_name -> vulcan.namespace.Remover
+	21, // 24: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
+	22, // 25: vulcan.namespace.Rename.source_directory_hint:type_name -> vulcan.namespace.Attributes
+	22, // 26: vulcan.namespace.Rename.moved_directory_hint:type_name -> vulcan.namespace.Attributes
+	25, // 27: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
+	0,  // 28: vulcan.namespace.Commit.mode:type_name -> vulcan.namespace.CommitMode
+	26, // 29: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
+	26, // 30: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
+	25, // 31: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
+	10, // 32: vulcan.namespace.Commit.save:type_name -> vulcan.namespace.Save
+	1,  // 33: vulcan.namespace.Save.kind:type_name -> vulcan.namespace.SaveKind
+	12, // 34: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
+	27, // 35: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_mutations_proto_init() }
@@ -1950,6 +1970,7 @@ func file_namespacepb_mutations_proto_init() {
 	}
 	file_namespacepb_history_proto_init()
 	file_namespacepb_leases_proto_init()
+	file_namespacepb_seal_proto_init()
 	file_namespacepb_types_proto_init()
 	file_namespacepb_mutations_proto_msgTypes[0].OneofWrappers = []any{
 		(*MutateRequest_Create)(nil),
@@ -1962,6 +1983,7 @@ func file_namespacepb_mutations_proto_init() {
 		(*MutateRequest_SetXattr)(nil),
 		(*MutateRequest_SetLock)(nil),
 		(*MutateRequest_Cancel)(nil),
+		(*MutateRequest_ChangeSeal)(nil),
 	}
 	file_namespacepb_mutations_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

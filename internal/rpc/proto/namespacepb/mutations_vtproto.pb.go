@@ -135,6 +135,15 @@ func (m *MutateRequest_Cancel) CloneVT() isMutateRequest_Operation {
 	return r
 }
 
+func (m *MutateRequest_ChangeSeal) CloneVT() isMutateRequest_Operation {
+	if m == nil {
+		return (*MutateRequest_ChangeSeal)(nil)
+	}
+	r := new(MutateRequest_ChangeSeal)
+	r.ChangeSeal = m.ChangeSeal.CloneVT()
+	return r
+}
+
 func (m *MutateResponse) CloneVT() *MutateResponse {
 	if m == nil {
 		return (*MutateResponse)(nil)
@@ -795,6 +804,31 @@ func (this *MutateRequest_Cancel) EqualVT(thatIface isMutateRequest_Operation) b
 		}
 		if q == nil {
 			q = &Cancel{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *MutateRequest_ChangeSeal) EqualVT(thatIface isMutateRequest_Operation) bool {
+	that, ok := thatIface.(*MutateRequest_ChangeSeal)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ChangeSeal, that.ChangeSeal; p != q {
+		if p == nil {
+			p = &ChangeSeal{}
+		}
+		if q == nil {
+			q = &ChangeSeal{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1609,6 +1643,27 @@ func (m *MutateRequest_Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x62
+	}
+	return len(dAtA) - i, nil
+}
+func (m *MutateRequest_ChangeSeal) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MutateRequest_ChangeSeal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ChangeSeal != nil {
+		size, err := m.ChangeSeal.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	return len(dAtA) - i, nil
 }
@@ -2929,6 +2984,18 @@ func (m *MutateRequest_Cancel) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *MutateRequest_ChangeSeal) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ChangeSeal != nil {
+		l = m.ChangeSeal.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *MutateResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3886,6 +3953,47 @@ func (m *MutateRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &MutateRequest_Cancel{Cancel: v}
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeSeal", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*MutateRequest_ChangeSeal); ok {
+				if err := oneof.ChangeSeal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ChangeSeal{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &MutateRequest_ChangeSeal{ChangeSeal: v}
 			}
 			iNdEx = postIndex
 		case 40:

@@ -135,6 +135,55 @@ func (LockClass) EnumDescriptor() ([]byte, []int) {
 	return file_namespacepb_types_proto_rawDescGZIP(), []int{1}
 }
 
+type SealMark_Phase int32
+
+const (
+	SealMark_PHASE_FREEZING SealMark_Phase = 0
+	SealMark_PHASE_SEALED   SealMark_Phase = 1
+	SealMark_PHASE_THAWING  SealMark_Phase = 2
+)
+
+// Enum value maps for SealMark_Phase.
+var (
+	SealMark_Phase_name = map[int32]string{
+		0: "PHASE_FREEZING",
+		1: "PHASE_SEALED",
+		2: "PHASE_THAWING",
+	}
+	SealMark_Phase_value = map[string]int32{
+		"PHASE_FREEZING": 0,
+		"PHASE_SEALED":   1,
+		"PHASE_THAWING":  2,
+	}
+)
+
+func (x SealMark_Phase) Enum() *SealMark_Phase {
+	p := new(SealMark_Phase)
+	*p = x
+	return p
+}
+
+func (x SealMark_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SealMark_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_namespacepb_types_proto_enumTypes[2].Descriptor()
+}
+
+func (SealMark_Phase) Type() protoreflect.EnumType {
+	return &file_namespacepb_types_proto_enumTypes[2]
+}
+
+func (x SealMark_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SealMark_Phase.Descriptor instead.
+func (SealMark_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{1, 0}
+}
+
 // Attributes is the result of stat.
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -189,7 +238,10 @@ type Attributes struct {
 	// The end of its project raises it.
 	ProjectGeneration uint64 `protobuf:"varint,70,opt,name=project_generation,json=projectGeneration,proto3" json:"project_generation,omitempty"`
 	// From format 5: the ctime_ns at which a program last set atime_ns, or 0.
-	AtimeSetNs    int64 `protobuf:"fixed64,80,opt,name=atime_set_ns,json=atimeSetNs,proto3" json:"atime_set_ns,omitempty"`
+	AtimeSetNs int64 `protobuf:"fixed64,80,opt,name=atime_set_ns,json=atimeSetNs,proto3" json:"atime_set_ns,omitempty"`
+	// From format 6: while this is set, the inode and its entries cannot change, except for the project.
+	// Its changes raise change_count, but not ctime_ns.
+	Seal          *SealMark `protobuf:"bytes,90,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +458,86 @@ func (x *Attributes) GetAtimeSetNs() int64 {
 	return 0
 }
 
+func (x *Attributes) GetSeal() *SealMark {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+// SealMark names the seal that has frozen an inode.
+type SealMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The top directory of the tree.
+	Root uint64 `protobuf:"varint,1,opt,name=root,proto3" json:"root,omitempty"`
+	// Random, not 0, and never reused.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The user who began the seal.
+	Uid uint32 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
+	// Only the root has one.
+	Phase         SealMark_Phase `protobuf:"varint,4,opt,name=phase,proto3,enum=vulcan.namespace.SealMark_Phase" json:"phase,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealMark) Reset() {
+	*x = SealMark{}
+	mi := &file_namespacepb_types_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealMark) ProtoMessage() {}
+
+func (x *SealMark) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_types_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealMark.ProtoReflect.Descriptor instead.
+func (*SealMark) Descriptor() ([]byte, []int) {
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SealMark) GetRoot() uint64 {
+	if x != nil {
+		return x.Root
+	}
+	return 0
+}
+
+func (x *SealMark) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SealMark) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *SealMark) GetPhase() SealMark_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return SealMark_PHASE_FREEZING
+}
+
 // Extent maps the file range [offset, offset+length) to the range
 // [block_offset, block_offset+length) of a block. A file range that no extent
 // covers is a hole. A shard clips extents that a commit partly overwrites and
@@ -427,7 +559,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_namespacepb_types_proto_msgTypes[1]
+	mi := &file_namespacepb_types_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +571,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[1]
+	mi := &file_namespacepb_types_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +584,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{1}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Extent) GetOffset() uint64 {
@@ -520,7 +652,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_namespacepb_types_proto_msgTypes[2]
+	mi := &file_namespacepb_types_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +664,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[2]
+	mi := &file_namespacepb_types_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +677,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{2}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -609,7 +741,7 @@ type InodeState struct {
 
 func (x *InodeState) Reset() {
 	*x = InodeState{}
-	mi := &file_namespacepb_types_proto_msgTypes[3]
+	mi := &file_namespacepb_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +753,7 @@ func (x *InodeState) String() string {
 func (*InodeState) ProtoMessage() {}
 
 func (x *InodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[3]
+	mi := &file_namespacepb_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +766,7 @@ func (x *InodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeState.ProtoReflect.Descriptor instead.
 func (*InodeState) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{3}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InodeState) GetAttributes() *Attributes {
@@ -684,7 +816,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_namespacepb_types_proto_msgTypes[4]
+	mi := &file_namespacepb_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +828,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[4]
+	mi := &file_namespacepb_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +841,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{4}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Entry) GetInode() uint64 {
@@ -750,7 +882,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_namespacepb_types_proto_msgTypes[5]
+	mi := &file_namespacepb_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +894,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[5]
+	mi := &file_namespacepb_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +907,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{5}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Caller) GetUid() uint32 {
@@ -840,7 +972,7 @@ type UserNamespace struct {
 
 func (x *UserNamespace) Reset() {
 	*x = UserNamespace{}
-	mi := &file_namespacepb_types_proto_msgTypes[6]
+	mi := &file_namespacepb_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +984,7 @@ func (x *UserNamespace) String() string {
 func (*UserNamespace) ProtoMessage() {}
 
 func (x *UserNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[6]
+	mi := &file_namespacepb_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +997,7 @@ func (x *UserNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserNamespace.ProtoReflect.Descriptor instead.
 func (*UserNamespace) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UserNamespace) GetCapabilities() uint32 {
@@ -908,7 +1040,7 @@ type MutationID struct {
 
 func (x *MutationID) Reset() {
 	*x = MutationID{}
-	mi := &file_namespacepb_types_proto_msgTypes[7]
+	mi := &file_namespacepb_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1052,7 @@ func (x *MutationID) String() string {
 func (*MutationID) ProtoMessage() {}
 
 func (x *MutationID) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[7]
+	mi := &file_namespacepb_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1065,7 @@ func (x *MutationID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MutationID.ProtoReflect.Descriptor instead.
 func (*MutationID) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MutationID) GetSession() uint64 {
@@ -986,7 +1118,7 @@ type AttributeChanges struct {
 
 func (x *AttributeChanges) Reset() {
 	*x = AttributeChanges{}
-	mi := &file_namespacepb_types_proto_msgTypes[8]
+	mi := &file_namespacepb_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1130,7 @@ func (x *AttributeChanges) String() string {
 func (*AttributeChanges) ProtoMessage() {}
 
 func (x *AttributeChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[8]
+	mi := &file_namespacepb_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1143,7 @@ func (x *AttributeChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChanges.ProtoReflect.Descriptor instead.
 func (*AttributeChanges) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AttributeChanges) GetMode() uint32 {
@@ -1116,7 +1248,7 @@ type ACLChange struct {
 
 func (x *ACLChange) Reset() {
 	*x = ACLChange{}
-	mi := &file_namespacepb_types_proto_msgTypes[9]
+	mi := &file_namespacepb_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1260,7 @@ func (x *ACLChange) String() string {
 func (*ACLChange) ProtoMessage() {}
 
 func (x *ACLChange) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[9]
+	mi := &file_namespacepb_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1273,7 @@ func (x *ACLChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACLChange.ProtoReflect.Descriptor instead.
 func (*ACLChange) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ACLChange) GetValue() []byte {
@@ -1169,7 +1301,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_namespacepb_types_proto_msgTypes[10]
+	mi := &file_namespacepb_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1313,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[10]
+	mi := &file_namespacepb_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1326,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{10}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lock) GetSession() uint64 {
@@ -1257,7 +1389,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_namespacepb_types_proto_msgTypes[11]
+	mi := &file_namespacepb_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1401,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[11]
+	mi := &file_namespacepb_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1414,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Usage) GetBytes() int64 {
@@ -1303,7 +1435,7 @@ var File_namespacepb_types_proto protoreflect.FileDescriptor
 
 const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xfb\x06\n" +
+	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xab\a\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1339,7 +1471,17 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\x16transferred_link_count\x187 \x01(\rR\x14transferredLinkCount\x12-\n" +
 	"\x12project_generation\x18F \x01(\x04R\x11projectGeneration\x12 \n" +
 	"\fatime_set_ns\x18P \x01(\x10R\n" +
-	"atimeSetNs\"\xa8\x01\n" +
+	"atimeSetNs\x12.\n" +
+	"\x04seal\x18Z \x01(\v2\x1a.vulcan.namespace.SealMarkR\x04seal\"\xba\x01\n" +
+	"\bSealMark\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\x04R\x04root\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x10\n" +
+	"\x03uid\x18\x03 \x01(\rR\x03uid\x126\n" +
+	"\x05phase\x18\x04 \x01(\x0e2 .vulcan.namespace.SealMark.PhaseR\x05phase\"@\n" +
+	"\x05Phase\x12\x12\n" +
+	"\x0ePHASE_FREEZING\x10\x00\x12\x10\n" +
+	"\fPHASE_SEALED\x10\x01\x12\x11\n" +
+	"\rPHASE_THAWING\x10\x02\"\xa8\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
@@ -1448,38 +1590,42 @@ func file_namespacepb_types_proto_rawDescGZIP() []byte {
 	return file_namespacepb_types_proto_rawDescData
 }
 
-var file_namespacepb_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_namespacepb_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_namespacepb_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_namespacepb_types_proto_goTypes = []any{
 	(LockType)(0),            // 0: vulcan.namespace.LockType
 	(LockClass)(0),           // 1: vulcan.namespace.LockClass
-	(*Attributes)(nil),       // 2: vulcan.namespace.Attributes
-	(*Extent)(nil),           // 3: vulcan.namespace.Extent
-	(*Version)(nil),          // 4: vulcan.namespace.Version
-	(*InodeState)(nil),       // 5: vulcan.namespace.InodeState
-	(*Entry)(nil),            // 6: vulcan.namespace.Entry
-	(*Caller)(nil),           // 7: vulcan.namespace.Caller
-	(*UserNamespace)(nil),    // 8: vulcan.namespace.UserNamespace
-	(*MutationID)(nil),       // 9: vulcan.namespace.MutationID
-	(*AttributeChanges)(nil), // 10: vulcan.namespace.AttributeChanges
-	(*ACLChange)(nil),        // 11: vulcan.namespace.ACLChange
-	(*Lock)(nil),             // 12: vulcan.namespace.Lock
-	(*Usage)(nil),            // 13: vulcan.namespace.Usage
+	(SealMark_Phase)(0),      // 2: vulcan.namespace.SealMark.Phase
+	(*Attributes)(nil),       // 3: vulcan.namespace.Attributes
+	(*SealMark)(nil),         // 4: vulcan.namespace.SealMark
+	(*Extent)(nil),           // 5: vulcan.namespace.Extent
+	(*Version)(nil),          // 6: vulcan.namespace.Version
+	(*InodeState)(nil),       // 7: vulcan.namespace.InodeState
+	(*Entry)(nil),            // 8: vulcan.namespace.Entry
+	(*Caller)(nil),           // 9: vulcan.namespace.Caller
+	(*UserNamespace)(nil),    // 10: vulcan.namespace.UserNamespace
+	(*MutationID)(nil),       // 11: vulcan.namespace.MutationID
+	(*AttributeChanges)(nil), // 12: vulcan.namespace.AttributeChanges
+	(*ACLChange)(nil),        // 13: vulcan.namespace.ACLChange
+	(*Lock)(nil),             // 14: vulcan.namespace.Lock
+	(*Usage)(nil),            // 15: vulcan.namespace.Usage
 }
 var file_namespacepb_types_proto_depIdxs = []int32{
-	3,  // 0: vulcan.namespace.Version.extents:type_name -> vulcan.namespace.Extent
-	2,  // 1: vulcan.namespace.InodeState.attributes:type_name -> vulcan.namespace.Attributes
-	4,  // 2: vulcan.namespace.InodeState.version:type_name -> vulcan.namespace.Version
-	8,  // 3: vulcan.namespace.Caller.user_namespace:type_name -> vulcan.namespace.UserNamespace
-	11, // 4: vulcan.namespace.AttributeChanges.access_acl:type_name -> vulcan.namespace.ACLChange
-	11, // 5: vulcan.namespace.AttributeChanges.default_acl:type_name -> vulcan.namespace.ACLChange
-	0,  // 6: vulcan.namespace.Lock.type:type_name -> vulcan.namespace.LockType
-	1,  // 7: vulcan.namespace.Lock.class:type_name -> vulcan.namespace.LockClass
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 0: vulcan.namespace.Attributes.seal:type_name -> vulcan.namespace.SealMark
+	2,  // 1: vulcan.namespace.SealMark.phase:type_name -> vulcan.namespace.SealMark.Phase
+	5,  // 2: vulcan.namespace.Version.extents:type_name -> vulcan.namespace.Extent
+	3,  // 3: vulcan.namespace.InodeState.attributes:type_name -> vulcan.namespace.Attributes
+	6,  // 4: vulcan.namespace.InodeState.version:type_name -> vulcan.namespace.Version
+	10, // 5: vulcan.namespace.Caller.user_namespace:type_name -> vulcan.namespace.UserNamespace
+	13, // 6: vulcan.namespace.AttributeChanges.access_acl:type_name -> vulcan.namespace.ACLChange
+	13, // 7: vulcan.namespace.AttributeChanges.default_acl:type_name -> vulcan.namespace.ACLChange
+	0,  // 8: vulcan.namespace.Lock.type:type_name -> vulcan.namespace.LockType
+	1,  // 9: vulcan.namespace.Lock.class:type_name -> vulcan.namespace.LockClass
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_types_proto_init() }
@@ -1487,14 +1633,14 @@ func file_namespacepb_types_proto_init() {
 	if File_namespacepb_types_proto != nil {
 		return
 	}
-	file_namespacepb_types_proto_msgTypes[8].OneofWrappers = []any{}
+	file_namespacepb_types_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_types_proto_rawDesc), len(file_namespacepb_types_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   12,
+			NumEnums:      3,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

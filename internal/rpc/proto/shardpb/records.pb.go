@@ -588,6 +588,8 @@ type InodeRecord struct {
 	HasRemovedHardLink bool `protobuf:"varint,71,opt,name=has_removed_hard_link,json=hasRemovedHardLink,proto3" json:"has_removed_hard_link,omitempty"`
 	// From format 5: when a chmod last gave a regular file a set-id bit.
 	SetIdNs int64 `protobuf:"fixed64,95,opt,name=set_id_ns,json=setIdNs,proto3" json:"set_id_ns,omitempty"`
+	// From format 6, sealed roots only. The marks of garbage collection include its blocks.
+	SealManifest *namespacepb.SealManifest `protobuf:"bytes,110,opt,name=seal_manifest,json=sealManifest,proto3" json:"seal_manifest,omitempty"`
 	// Partitions only: this transaction changes the attributes if it commits.
 	UpdateIntent  *Transaction `protobuf:"bytes,50,opt,name=update_intent,json=updateIntent,proto3" json:"update_intent,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -804,6 +806,13 @@ func (x *InodeRecord) GetSetIdNs() int64 {
 		return x.SetIdNs
 	}
 	return 0
+}
+
+func (x *InodeRecord) GetSealManifest() *namespacepb.SealManifest {
+	if x != nil {
+		return x.SealManifest
+	}
+	return nil
 }
 
 func (x *InodeRecord) GetUpdateIntent() *Transaction {
@@ -3016,7 +3025,7 @@ var File_shardpb_records_proto protoreflect.FileDescriptor
 
 const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x19namespacepb/history.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\xf0\x06\n" +
+	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x19namespacepb/history.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x16namespacepb/seal.proto\x1a\x17namespacepb/types.proto\"\xf0\x06\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
@@ -3071,7 +3080,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vused_inodes\x18\x03 \x01(\x03R\n" +
 	"usedInodes\x12'\n" +
-	"\x0freserved_inodes\x18\x04 \x03(\x04R\x0ereservedInodes\"\xcc\t\n" +
+	"\x0freserved_inodes\x18\x04 \x03(\x04R\x0ereservedInodes\"\x91\n" +
+	"\n" +
 	"\vInodeRecord\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.vulcan.namespace.AttributesR\n" +
@@ -3107,7 +3117,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x12max_unlinked_bytes\x18< \x01(\x04R\x10maxUnlinkedBytes\x122\n" +
 	"\x15void_retirement_count\x18F \x01(\rR\x13voidRetirementCount\x121\n" +
 	"\x15has_removed_hard_link\x18G \x01(\bR\x12hasRemovedHardLink\x12\x1a\n" +
-	"\tset_id_ns\x18_ \x01(\x10R\asetIdNs\x12>\n" +
+	"\tset_id_ns\x18_ \x01(\x10R\asetIdNs\x12C\n" +
+	"\rseal_manifest\x18n \x01(\v2\x1e.vulcan.namespace.SealManifestR\fsealManifest\x12>\n" +
 	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\x93\x05\n" +
 	"\rVersionRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
@@ -3356,12 +3367,13 @@ var file_shardpb_records_proto_goTypes = []any{
 	(*namespacepb.ProjectChange)(nil),  // 33: vulcan.namespace.ProjectChange
 	(*namespacepb.LeaderUptime)(nil),   // 34: vulcan.namespace.LeaderUptime
 	(*namespacepb.Attributes)(nil),     // 35: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 36: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 37: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 38: vulcan.namespace.MutateResponse
-	(*namespacepb.Remover)(nil),        // 39: vulcan.namespace.Remover
-	(*namespacepb.InodeState)(nil),     // 40: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 41: vulcan.namespace.MutationID
+	(*namespacepb.SealManifest)(nil),   // 36: vulcan.namespace.SealManifest
+	(*namespacepb.Extent)(nil),         // 37: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 38: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 39: vulcan.namespace.MutateResponse
+	(*namespacepb.Remover)(nil),        // 40: vulcan.namespace.Remover
+	(*namespacepb.InodeState)(nil),     // 41: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 42: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
 	33, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
@@ -3376,44 +3388,45 @@ var file_shardpb_records_proto_depIdxs = []int32{
 	20, // 9: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
 	20, // 10: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
 	20, // 11: vulcan.shard.InodeRecord.mtime_intents:type_name -> vulcan.shard.Transaction
-	20, // 12: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
-	9,  // 13: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	8,  // 14: vulcan.shard.VersionRecord.draft_edits:type_name -> vulcan.shard.EditSummary
-	36, // 15: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
-	10, // 16: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	37, // 17: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
-	20, // 18: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	38, // 19: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
-	13, // 20: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
-	20, // 21: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
-	16, // 22: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
-	18, // 23: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
-	18, // 24: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
-	23, // 25: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
-	24, // 26: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	37, // 27: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
-	25, // 28: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	22, // 29: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
-	37, // 30: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	37, // 31: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	39, // 32: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
-	21, // 33: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	40, // 34: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	13, // 35: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	20, // 36: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	26, // 37: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	30, // 38: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	41, // 39: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	29, // 40: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
-	28, // 41: vulcan.shard.IntentRecord.time_changes:type_name -> vulcan.shard.TimeChange
-	30, // 42: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
-	20, // 43: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	31, // 44: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 12: vulcan.shard.InodeRecord.seal_manifest:type_name -> vulcan.namespace.SealManifest
+	20, // 13: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
+	9,  // 14: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
+	8,  // 15: vulcan.shard.VersionRecord.draft_edits:type_name -> vulcan.shard.EditSummary
+	37, // 16: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	10, // 17: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
+	38, // 18: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	20, // 19: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
+	39, // 20: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	13, // 21: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
+	20, // 22: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
+	16, // 23: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
+	18, // 24: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
+	18, // 25: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
+	23, // 26: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
+	24, // 27: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
+	38, // 28: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	25, // 29: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	22, // 30: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
+	38, // 31: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	38, // 32: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	40, // 33: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
+	21, // 34: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	41, // 35: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	13, // 36: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	20, // 37: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	26, // 38: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	30, // 39: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	42, // 40: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	29, // 41: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
+	28, // 42: vulcan.shard.IntentRecord.time_changes:type_name -> vulcan.shard.TimeChange
+	30, // 43: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
+	20, // 44: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	31, // 45: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }

@@ -210,6 +210,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.VoidRetirementCount = m.VoidRetirementCount
 	r.HasRemovedHardLink = m.HasRemovedHardLink
 	r.SetIdNs = m.SetIdNs
+	r.SealManifest = m.SealManifest.CloneVT()
 	r.UpdateIntent = m.UpdateIntent.CloneVT()
 	if rhs := m.UnlinkIntents; rhs != nil {
 		tmpContainer := make([]*Transaction, len(rhs))
@@ -1337,6 +1338,9 @@ func (this *InodeRecord) EqualVT(that *InodeRecord) bool {
 		}
 	}
 	if this.SetIdNs != that.SetIdNs {
+		return false
+	}
+	if !this.SealManifest.EqualVT(that.SealManifest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2959,6 +2963,18 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SealManifest != nil {
+		size, err := m.SealManifest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.SetIdNs != 0 {
 		i -= 8
@@ -5400,6 +5416,10 @@ func (m *InodeRecord) SizeVT() (n int) {
 	}
 	if m.SetIdNs != 0 {
 		n += 10
+	}
+	if m.SealManifest != nil {
+		l = m.SealManifest.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8004,6 +8024,42 @@ func (m *InodeRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SetIdNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealManifest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SealManifest == nil {
+				m.SealManifest = &namespacepb.SealManifest{}
+			}
+			if err := m.SealManifest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
