@@ -46,6 +46,8 @@ type Options struct {
 	Duration time.Duration
 	// Parts restricts ops, hotdir, large-files or peak to the named parts.
 	Parts []string
+	// User names the account as which the workload runs. It requires root, and applies to the whole process.
+	User string
 	// KeepFiles leaves the run's directory in place. A failed run always leaves it.
 	KeepFiles bool
 	// WorkerIndex, from 0, identifies this process among the WorkerCount that share the run.
@@ -104,6 +106,10 @@ func Run(ctx context.Context, name string, options Options) (*Report, error) {
 	if err := options.validate(selected); err != nil {
 		return nil, err
 	}
+	account, err := findJobUser(options.User)
+	if err != nil {
+		return nil, err
+	}
 	options.Scale = cmp.Or(options.Scale, 1)
 	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1e12))
 	options.WorkerCount = max(options.WorkerCount, 1)
@@ -111,7 +117,7 @@ func Run(ctx context.Context, name string, options Options) (*Report, error) {
 
 	defer allowBlockingCalls(len(options.Mounts))()
 	r := newRunner(ctx, fmt.Sprintf("vulcan-bench-%s-%d", cmp.Or(selected.checks, name), options.Seed), options)
-	report, err := r.execute(name, selected)
+	report, err := r.execute(name, selected, account)
 	if err != nil {
 		return nil, fmt.Errorf("workload %s in %s: %w", name, r.clients[0].root, err)
 	}

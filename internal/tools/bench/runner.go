@@ -75,14 +75,14 @@ func allowBlockingCalls(mountCount int) (restore func()) {
 	return func() { runtime.GOMAXPROCS(processorCount) }
 }
 
-func (r *runner) execute(name string, selected workload) (*Report, error) {
+func (r *runner) execute(name string, selected workload, account *jobUser) (*Report, error) {
 	isCheck := selected.checks != ""
 	if !isCheck {
-		if err := r.workers.join(r.getParameters()); err != nil {
+		if err := r.workers.join(r.getParameters(), account); err != nil {
 			return nil, err
 		}
 	}
-	if err := selected.run(r); err != nil {
+	if err := account.runAsUser(func() error { return selected.run(r) }); err != nil {
 		r.workers.abort(err)
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (r *runner) getParameters() parameters {
 	return parameters{
 		Scale: o.Scale, JobCount: o.JobCount, JobsPerMount: o.JobsPerMount, StorageNodeCount: o.StorageNodeCount,
 		Duration: o.Duration, Parts: fmt.Sprint(o.Parts), MountsPerWorker: len(o.Mounts), WorkerCount: o.WorkerCount,
-		ManagerAddresses: fmt.Sprint(o.ManagerAddresses),
+		ManagerAddresses: fmt.Sprint(o.ManagerAddresses), User: o.User,
 	}
 }
 

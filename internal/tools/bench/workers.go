@@ -36,6 +36,7 @@ type parameters struct {
 	StorageNodeCount             int
 	Duration                     time.Duration
 	Parts, ManagerAddresses      string
+	User                         string
 	MountsPerWorker, WorkerCount int
 }
 
@@ -54,12 +55,12 @@ func newWorkerGroup(ctx context.Context, root string, index, count int) *workerG
 }
 
 // join creates the run's directory on worker 0. The others wait for it and compare parameters.
-func (g *workerGroup) join(own parameters) error {
+func (g *workerGroup) join(own parameters, owner *jobUser) error {
 	if g.index == 0 {
-		if err := os.Mkdir(filepath.Dir(g.directory), 0o755); err != nil {
+		if err := owner.makeDirectory(filepath.Dir(g.directory)); err != nil {
 			return fmt.Errorf("each run needs an unused seed and a writable mount: %w", err)
 		}
-		if err := os.Mkdir(g.directory, 0o755); err != nil {
+		if err := owner.makeDirectory(g.directory); err != nil {
 			return err
 		}
 		return g.send(parametersName, own)
