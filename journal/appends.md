@@ -56,4 +56,4 @@ One machine ran the cluster, at a load average of 200 on 32 cores, so the times 
 | `logrotate` with `copytruncate`, which loses what arrives between its last read and its truncation | 11 lines lost, and 24 on a local disk |
 
 The differential test found two faults in the first version. A truncation did not lower the kernel's size for the other appenders, and a
-hand-off took a finished append for a running one. It also found [an open one](bugs/append-offset-after-resize.md).
+hand-off took a finished append for a running one. It also found [outdated offsets](bugs/append-offset-after-resize.md).

@@ -9,22 +9,37 @@
   request, so a later move would show a prefix of the next version, or raise `SIGBUS`.
 - **Why it was undone** (leases-3): an independent model took the length from a `stat` by name, and got exactly those results. That call
   names no descriptor, and may precede the open. The version of the open is at least whole.
-- **Test:** the expected failure `TestDivergedHandles/FirstPageReadFollowsAnotherMount`.
+- **Tests:** `FirstPageReadFollowsAnotherMount`, `FirstPartialReadFollowsAShorterVersion` and the expected failure
+  `FirstMappingAfterALongerRewrite`, in `TestDivergedHandles`.
 
 ## Release 0.6.0
 
-The first read of pages now moves to a newer version of the same size, or to a longer one that the mount already knew.
+The first `read`, `sendfile` or `splice` that requests a page moves to the newest version. The mount inspects the caller only if the size
+has changed. A page fault or an uninspected call moves to a version of the same size, or to a longer one that the mount already knew.
+
+For a shorter version, a short READ is not enough: `fuse_read_update_size` ignores it after any concurrent reply with attributes, and
+the call would return zeros. So a child process lowers the size first. `fuse_change_attributes` does that before it waits for the READ's pages.
 
 ## Proof of impossibility
 
-`fuse_file_mmap` sends no request, so the mount first hears of a mapping at a page fault, when its length is fixed. The program may have
-taken that length before the other mount's save. A shorter version then raises `SIGBUS` in `filemap_fault`, and a longer one shows a prefix
-that is no version. An error would fail a program that has mapped the file before that save, and sends the same READ. The version of the
-open is whole, and the promise to see a save covers only later opens.
+**Mappings.** `fuse_file_mmap` sends no request, so the mount first hears of a mapping at a page fault, when its length is fixed. Let a
+descriptor be opened at a version of n bytes, and let another writer then save a rewrite of m bytes. One program maps n bytes, which it had
+from `fstat`. Another maps m bytes, which it has from a `stat` by name or a message of the writer. Either may also make the other's `stat`
+calls, so both send the same requests. `/proc/PID/maps` counts whole pages, and cannot separate them if n and m end in one page.
 
-A second model checked the proof against `fs/fuse` of Linux 6.12, and a third against `mm`: it holds for mappings. `mm/mmap.c` reads
+| The mount serves | Length n | Length m |
+| --- | --- | --- |
+| The old version | Whole | Zeros or `SIGBUS` if m > n, and otherwise a prefix |
+| The new version | A prefix if m > n, and otherwise zeros or `SIGBUS` | Whole |
+
+So every choice gives one of them no whole version, and an error also fails the other. No choice mixes the bytes of two versions. The mount takes the
+old version, unless it knew a longer one before the fault, whose size a `stat` may have reported. The old length then shows a prefix of the
+new version, as on a local disk. The promise to see a save covers only later opens.
+
+A second model checked the claim about requests against `fs/fuse` of Linux 6.12, and a third against `mm`. `mm/mmap.c` reads
 neither the size nor other attributes, and `S_NOATIME` disables `file_accessed`. `filemap_fault` raises `SIGBUS` only for pages wholly beyond
-the end. That check left two gaps:
+the end.
 
-- The proof does not cover `sendfile`, which the expected failure uses. It fixes no mapping's length, and can return a short count.
-- The move to a longer version that the mount already knew seems to allow the prefix that the proof rejects. That was not tested.
+**A `sendfile` or `splice` that starts at or beyond the old size,** as for a file that was empty at the open. `filemap_splice_read` returns 0
+without a request. Only a notification before the other mount's save returns could change that, and a cut link or a paused mount loses
+it. The result is right for the version of the open.

@@ -3,6 +3,7 @@ package posix
 import (
 	"io"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,8 @@ func TestDivergedHandles(t *testing.T) {
 		testSaveOfASeparatedWriterLeavesTheLockHolder,
 		testSendfileMixesNoRewrites,
 		testFirstPageReadFollowsAnotherMount,
+		testFirstPartialReadFollowsAShorterVersion,
+		testFirstMappingAfterALongerRewrite,
 		testIdleCloseAfterSendfilePublishesNoRewrite,
 		testLockKeepsAWriterWithItsMapping,
 		testSendfileReadsNoPagesOfAnotherOpen,
@@ -84,15 +87,37 @@ func testSendfileMixesNoRewrites(t *testing.T, f fixture) {
 func testFirstPageReadFollowsAnotherMount(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, b, "0000")
-	file := openFile(t, a, os.O_RDWR)
-	saveFile(t, b, "1111")
-	require.Equal(t, "1111", sendWholeFile(t, file))
+	for _, expected := range []string{"1111", "22", "333333", strings.Repeat("4", 10_000), "5", ""} {
+		file := openFile(t, a, os.O_RDWR)
+		saveFile(t, b, expected)
+		require.Equal(t, expected, sendWholeFile(t, file))
+		require.NoError(t, file.Close())
+	}
+}
 
-	file = openFile(t, a, os.O_RDWR)
-	saveFile(t, b, "22")
-	actual := sendWholeFile(t, file)
-	require.Contains(t, []string{"1111", "22"}, actual)
-	knownbug.ExpectFailure(t, "first-page-read-misses-save", actual == "1111", "sendfile missed a shorter version")
+// A read that ends before the kernel's size does not ask for the size first.
+func testFirstPartialReadFollowsAShorterVersion(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, b, strings.Repeat("0", mebibyte))
+	file := openFile(t, a, os.O_RDWR)
+	saveFile(t, b, "11")
+	buffer := make([]byte, 100)
+	count, err := file.Read(buffer)
+	require.NoError(t, err)
+	require.Equal(t, "11", string(buffer[:count]))
+}
+
+// The mount gets the same requests whichever length the program maps.
+func testFirstMappingAfterALongerRewrite(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, b, "0000")
+	file := openFile(t, a, os.O_RDWR)
+	saveFile(t, b, "111111")
+	_, err := os.Stat(a)
+	require.NoError(t, err)
+	actual := string(mapFile(t, file, 4, unix.PROT_READ))
+	require.Equal(t, "111111", string(mapFile(t, file, 6, unix.PROT_READ)))
+	knownbug.ExpectFailure(t, "first-page-read-misses-save", actual == "1111", "the old length shows a prefix")
 }
 
 func testIdleCloseAfterSendfilePublishesNoRewrite(t *testing.T, f fixture) {

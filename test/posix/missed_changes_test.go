@@ -19,6 +19,7 @@ func TestMissedChanges(t *testing.T) {
 		testOverwriteFailsAfterARemoteSaveAndAResize,
 		testLogContinuesAfterCopyAndTruncate,
 		testEmptyingKeepsUnsavedOutput,
+		testRewriteReplacesOutputThatSurvivedItsEmptying,
 		testWriteOfOldBytesAfterAMissedSaveFails,
 	)
 }
@@ -97,6 +98,19 @@ func testEmptyingKeepsUnsavedOutput(t *testing.T, f fixture) {
 		require.NoError(t, job.Sync())
 		require.Equal(t, strings.Repeat("\x00", index*len(line))+line, loadFile(t, b))
 	}
+}
+
+func testRewriteReplacesOutputThatSurvivedItsEmptying(t *testing.T, f fixture) {
+	a, b := f.getPaths("log")
+	saveFile(t, a, "old;old;")
+	job := openFile(t, a, os.O_WRONLY)
+	writeStringAt(t, job, "end;", 8)
+	rewriter := openFile(t, a, os.O_WRONLY|os.O_TRUNC)
+	require.NoError(t, rewriter.Sync())
+	writeString(t, rewriter, "new;")
+	require.NoError(t, job.Close())
+	require.NoError(t, rewriter.Close())
+	require.Equal(t, "new;", loadFile(t, b))
 }
 
 func testRewriteSupersedesAnEarlierResize(t *testing.T, f fixture) {

@@ -26,9 +26,8 @@ func (c kernelCache) RaiseSize(viewID uint64, size int64) {
 	poll := time.AfterFunc(sizePollInterval, func() {
 		defer close(pollDone)
 		defer finish()
-		call := helperCall{Request: cachehelper.Request{Operation: cachehelper.LowerSize, Offset: math.MaxInt64}}
 		for isPending := true; isPending; isPending = ctxtime.Sleep(ctx, sizePollInterval) {
-			actual, err := c.fs.runHelperCall(context.Background(), nodeID(viewID), call)
+			actual, err := c.ReadSize(context.Background(), viewID)
 			if err != nil || actual >= size || ctx.Err() != nil {
 				return
 			}
@@ -44,6 +43,12 @@ func (c kernelCache) RaiseSize(viewID uint64, size int64) {
 	case <-pollDone:
 	case <-time.After(helperOpenTimeout):
 	}
+}
+
+// ReadSize asks a child for the kernel's size of the node.
+func (c kernelCache) ReadSize(ctx context.Context, viewID uint64) (int64, error) {
+	request := cachehelper.Request{Operation: cachehelper.LowerSize, Offset: math.MaxInt64}
+	return c.fs.runHelperCall(ctx, nodeID(viewID), helperCall{Request: request})
 }
 
 // LowerSize makes a child stat the node, because no notification lowers the size. Any concurrent notification

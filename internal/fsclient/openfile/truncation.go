@@ -12,14 +12,12 @@ import (
 // requestView is the view whose pages the kernel blocks during the call, or nil.
 func (f *File) Truncate(ctx context.Context, caller *namespacepb.Caller, size int64, requestView *View) error {
 	f.saveCompletedCallsOfOthers(ctx, nil, (*workingCopy).hasSavableAppendsLocked)
+	defer f.synchronizeOtherViews(ctx, requestView)
 	if !f.table.isGateway {
+		defer f.catchUpOtherAppenders(ctx, nil)
 		_, _, err := f.commitTruncation(ctx, caller, size)
-		if err == nil && f.catchUpAppendersAfterResize(ctx, nil) {
-			f.synchronizeOtherViews(ctx, requestView)
-		}
 		return err
 	}
-	defer f.synchronizeOtherViews(ctx, requestView)
 	copies, unlock, err := f.lockAndSaveSharedCopies(ctx)
 	defer unlock()
 	if err != nil {
