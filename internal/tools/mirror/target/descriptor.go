@@ -1,0 +1,125 @@
+package target
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
+)
+
+const (
+	descriptorKey = "vulcan-mirror.json"
+	targetFormat  = 1
+	keyFilePrefix = "vulcan-mirror-key-1:"
+)
+
+// descriptor is the only object that is not encrypted.
+type descriptor struct {
+	Format int    `json:"format"`
+	Salt   []byte `json:"salt"`
+	// KeyCheck is an encrypted empty object, which tells a wrong key from a damaged block.
+	KeyCheck []byte `json:"key_check"`
+}
+
+func (t *Target) loadKeys(ctx context.Context, options Options) error {
+	encoded, err := t.backend.getObject(ctx, descriptorKey)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := t.initializeTarget(ctx, options); err != nil {
+			return err
+		}
+		encoded, err = t.backend.getObject(ctx, descriptorKey)
+	}
+	if err != nil {
+		return err
+	}
+	var stored descriptor
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, descriptorKey, err)
+	}
+	if stored.Format != targetFormat {
+		return fmt.Errorf("it has format %d, and this release reads format %d", stored.Format, targetFormat)
+	}
+	masterKey, err := readKeyFile(options.KeyFile)
+	if err != nil {
+		return fmt.Errorf("it needs the key of its first push: %w", err)
+	}
+	t.keys = newKeySet(masterKey, stored.Salt)
+	if _, err := t.keys.openObject(descriptorKey, stored.KeyCheck); err != nil {
+		return fmt.Errorf("%s is not its key, or its file %s is damaged", options.KeyFile, descriptorKey)
+	}
+	return nil
+}
+
+// initializeTarget stores the key before the descriptor, so that no target exists whose key is lost.
+func (t *Target) initializeTarget(ctx context.Context, options Options) error {
+	for _, prefix := range []string{recordPrefix, blockPrefix} {
+		for key, err := range t.backend.listKeys(ctx, prefix) {
+			if err != nil {
+				return err
+			}
+			return fmt.Errorf("it has %s but lacks %s, so it is damaged or is not a mirror", key, descriptorKey)
+		}
+	}
+	if !options.CanInitialize {
+		return fmt.Errorf("it is not a mirror, because it lacks %s", descriptorKey)
+	}
+	masterKey, err := readKeyFile(options.KeyFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		masterKey, t.HasCreatedKey = generateRandomKey(), true
+		err = createFile(options.KeyFile, []byte(keyFilePrefix+hex.EncodeToString(masterKey)+"\n"))
+	} else if err == nil {
+		err = durablefile.SyncName(options.KeyFile)
+	}
+	if err != nil {
+		return err
+	}
+	created := descriptor{Format: targetFormat, Salt: generateRandomKey()}
+	created.KeyCheck = newKeySet(masterKey, created.Salt).sealObject(descriptorKey, nil)
+	encoded, err := json.Marshal(created)
+	if err == nil {
+		err = t.backend.putObject(ctx, descriptorKey, encoded, true)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return nil // The caller checks the key against the concurrent push's descriptor.
+	}
+	return err
+}
+
+func generateRandomKey() []byte {
+	key := make([]byte, keyBytes)
+	_, _ = rand.Read(key) // It never fails.
+	return key
+}
+
+func readKeyFile(path string) ([]byte, error) {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	digits, hasPrefix := strings.CutPrefix(strings.TrimSpace(string(contents)), keyFilePrefix)
+	key, err := hex.DecodeString(digits)
+	if !hasPrefix || err != nil || len(key) != keyBytes {
+		return nil, fmt.Errorf("%s is not a key file: expected %q and %d hexadecimal digits",
+			path, keyFilePrefix, 2*keyBytes)
+	}
+	return key, nil
+}
+
+// readObject returns a buffer of bufpool with the next size bytes of reader.
+func readObject(key string, reader io.Reader, size int64) ([]byte, error) {
+	if size < 0 || size > maxObjectBytes {
+		return nil, fmt.Errorf("%w: %s has %d bytes, expected at most %d", ErrDamaged, key, size, maxObjectBytes)
+	}
+	data := bufpool.Get(int(size))
+	_, err := io.ReadFull(reader, data)
+	return data, err
+}

@@ -1,0 +1,123 @@
+package target
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
+)
+
+// directory is a backend whose objects are files.
+type directory struct{ root string }
+
+func openDirectory(options Options) (_ backend, location string, err error) {
+	if options.Location == "" {
+		return nil, "", errors.New("the path is empty")
+	}
+	root, err := filepath.Abs(options.Location)
+	if err == nil && options.CanInitialize {
+		// A missing parent is probably a disk that is not mounted.
+		err = createDirectory(root)
+	}
+	if err == nil {
+		root, err = filepath.EvalSymlinks(root)
+	}
+	return directory{root}, root, err
+}
+
+func createDirectory(path string) error {
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return durablefile.SyncName(path)
+}
+
+// createFile is like durablefile.Write, but returns fs.ErrExist instead of replacing a file.
+func createFile(path string, data []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".new")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(data)
+	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), path); err != nil {
+		return err
+	}
+	return durablefile.SyncName(path)
+}
+
+func (d directory) putObject(_ context.Context, key string, data []byte, isExclusive bool) error {
+	writeFile := func() error {
+		if isExclusive {
+			return createFile(filepath.Join(d.root, key), data)
+		}
+		return durablefile.Write(filepath.Join(d.root, key), data, 0o600)
+	}
+	if err := writeFile(); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := d.root
+	for name := range strings.SplitSeq(filepath.Dir(key), "/") {
+		parent = filepath.Join(parent, name)
+		if err := createDirectory(parent); err != nil {
+			return err
+		}
+	}
+	return writeFile()
+}
+
+func (d directory) getObject(_ context.Context, key string) ([]byte, error) {
+	file, err := os.Open(filepath.Join(d.root, key))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return readObject(key, file, info.Size())
+}
+
+// statObject syncs the name, because the process that put the object may have been killed before it did.
+func (d directory) statObject(_ context.Context, key string) error {
+	path := filepath.Join(d.root, key)
+	if _, err := os.Stat(path); err != nil {
+		return err
+	}
+	return durablefile.SyncName(path)
+}
+
+func (d directory) deleteObject(_ context.Context, key string) error {
+	path := filepath.Join(d.root, key)
+	if err := os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return durablefile.SyncName(path)
+}
+
+func (d directory) listKeys(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		top := strings.TrimSuffix(prefix, "/")
+		err := fs.WalkDir(os.DirFS(d.root), top, func(key string, entry fs.DirEntry, err error) error {
+			if key == top && errors.Is(err, fs.ErrNotExist) || err == nil && !entry.IsDir() && !yield(key, nil) {
+				return fs.SkipAll
+			}
+			return cmp.Or(err, context.Cause(ctx))
+		})
+		if err != nil {
+			yield("", err)
+		}
+	}
+}
