@@ -94,8 +94,8 @@ func (v *View) sendAppendOffset(ctx context.Context) error {
 // A copy that has been read moves only to an extension of its bytes. The caller must then synchronize the views.
 func (f *File) catchUpOtherAppenders(ctx context.Context, h *Handle) {
 	for _, w := range f.listOtherCopies(h, func(w *workingCopy) bool {
-		return w.canCatchUpAppendersLocked() &&
-			(f.order.lastResize.id == f.getNewestIDLocked() && !w.wasRead || toVersion(f.newest).Extends(w.status.Base)) &&
+		followsResize := f.order.lastResize.id == f.getNewestIDLocked() && !w.wasRead
+		return w.canCatchUpAppendersLocked() && (followsResize || toVersion(f.newest).Extends(w.status.Base)) &&
 			slices.ContainsFunc(f.handles, func(other *Handle) bool { return other.copy == w && other.isAppender() })
 	}) {
 		w.runForOtherWriter(ctx, w.catchUpAppenders)
