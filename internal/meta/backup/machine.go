@@ -27,6 +27,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
@@ -51,6 +52,7 @@ const (
 // machine is a shard's state machine with backups. It passes all other commands through.
 type machine struct {
 	shard.StateMachine
+	id    ids.GroupID
 	group *multiraft.Group
 	clock *hlc.Clock
 
@@ -65,7 +67,7 @@ type machine struct {
 }
 
 func (m *machine) makeKey(suffix ...byte) []byte {
-	return append(multiraft.GetKeyPrefix(m.group.GetID()), suffix...)
+	return append(multiraft.GetKeyPrefix(m.id), suffix...)
 }
 
 func (m *machine) makeBackupKey(tag byte, backupID uint64) []byte {
@@ -112,14 +114,14 @@ func (m *machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	if encoded[0] != commandTag {
 		if m.restore.GetIsImporting() {
 			return &namespace.Result{
-				Err: fserr.New(fserr.Unavailable, "shard %d is being restored from a backup", m.group.GetID()),
+				Err: fserr.New(fserr.Unavailable, "shard %d is being restored from a backup", m.id),
 			}, nil
 		}
 		return m.StateMachine.Apply(batch, m.restore.GetIndexOffset()+index, encoded)
 	}
 	command := new(backuppb.Command)
 	if err := command.UnmarshalVT(encoded[1:]); err != nil {
-		return nil, fmt.Errorf("decode backup command %d of shard %d: %w", index, m.group.GetID(), err)
+		return nil, fmt.Errorf("decode backup command %d of shard %d: %w", index, m.id, err)
 	}
 	switch action := command.Action.(type) {
 	case *backuppb.Command_AddMarks:
@@ -136,7 +138,7 @@ func (m *machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 		return m.applyRestoreStep(batch, action.Restore)
 	}
 	return nil, fmt.Errorf("backup command %d of shard %d has an action that this release does not know",
-		index, m.group.GetID())
+		index, m.id)
 }
 
 func (m *machine) deleteHold(batch *pebble.Batch, backupID uint64) error {
@@ -158,7 +160,7 @@ func (m *machine) addMarks(batch *pebble.Batch, chunk *backuppb.MarkChunk) error
 
 func (m *machine) applyRestoreStep(batch *pebble.Batch, step *backuppb.RestoreStep) (any, error) {
 	if step.Attempt < m.restore.GetAttempt() {
-		return fserr.New(fserr.Conflict, "another restore has begun on shard %d", m.group.GetID()), nil
+		return fserr.New(fserr.Conflict, "another restore has begun on shard %d", m.id), nil
 	}
 	isSameRestore := m.restore != nil && m.restore.RestoreId == step.RestoreId
 	if isSameRestore && step.Sequence < m.restore.NextSequence {
@@ -167,7 +169,7 @@ func (m *machine) applyRestoreStep(batch *pebble.Batch, step *backuppb.RestoreSt
 	if _, isClear := step.Action.(*backuppb.RestoreStep_Clear); !isClear &&
 		(!isSameRestore || step.Sequence != m.restore.NextSequence) {
 		return fserr.New(fserr.Conflict, "step %d of restore %016x is out of order on shard %d",
-			step.Sequence, step.RestoreId, m.group.GetID()), nil
+			step.Sequence, step.RestoreId, m.id), nil
 	}
 	var err error
 	switch action := step.Action.(type) {

@@ -66,7 +66,7 @@ func NewService(options Options) *Service {
 
 // WrapShard returns the state machine to run in place of inner.
 func (s *Service) WrapShard(group *multiraft.Group, inner shard.StateMachine) multiraft.StateMachine {
-	wrapped := &machine{StateMachine: inner, group: group, clock: s.options.Endpoint.Clock}
+	wrapped := &machine{StateMachine: inner, id: group.GetID(), group: group, clock: s.options.Endpoint.Clock}
 	s.machines.Store(group.GetID(), wrapped)
 	return wrapped
 }

@@ -96,7 +96,8 @@ func (r Reader) ListVersions(request *namespacepb.ListVersionsRequest) (*namespa
 
 // ScanMarks visits every hash in the shard's versions, pages and holds, with no
 // filter (G3) and with duplicates. It fails with the kind Unavailable unless the
-// snapshot was taken after the fence reached minimumFence.
+// snapshot was taken after the fence reached minimumFence, and with Conflict if the
+// fence has passed it. A minimumFence of 0 accepts any fence.
 func (m *Machine) ScanMarks(
 	snapshot *pebble.Snapshot, minimumFence ids.Epoch, visit func(hash block.Hash) error,
 ) error {
@@ -107,6 +108,11 @@ func (m *Machine) ScanMarks(
 	if shard == nil || ids.Epoch(shard.Fence) < minimumFence {
 		return fserr.New(fserr.Unavailable, "this replica of shard %d has fence %d, below %d",
 			m.group, shard.GetFence(), minimumFence)
+	}
+	// A later fence may have reclaimed a version that a series took over after this cycle scanned that series (G6).
+	if minimumFence != 0 && ids.Epoch(shard.Fence) > minimumFence {
+		return fserr.New(fserr.Conflict, "shard %d has fence %d, above the horizon %d of this GC cycle",
+			m.group, shard.Fence, minimumFence)
 	}
 	visitPage := func(_ key, page *shardpb.Page) error {
 		for _, extent := range page.GetExtents() {

@@ -385,3 +385,11 @@ func TestQuotaCountsAllShardsAndRefusesOnlyGrowth(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, usage.Quotas[0].LocalUsage.EqualVT(&namespacepb.Usage{Inodes: 1}))
 }
+
+func TestScanMarksRefusesFenceAboveHorizon(t *testing.T) {
+	f := newFile(t)
+	f.collectGarbage()
+	f.collectGarbage()
+	_, err := f.tryListMarks(f.epoch - 1)
+	require.True(t, fserr.Is(err, fserr.Conflict), "%v", err)
+}

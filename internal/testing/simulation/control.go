@@ -9,8 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/backup"
 	"github.com/vulcan-fs/vulcan/internal/meta/control"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -161,10 +163,16 @@ func (l *controlLeader) BuildMarks(
 		snapshot := leader.replica.GetDB().NewSnapshot()
 		defer snapshot.Close()
 		var marks []placement.Mark
-		err := leader.ScanMarks(snapshot, horizon, func(hash block.Hash) error {
-			marks = append(marks, placement.GetMark(hash))
+		addMark := func(mark placement.Mark) error {
+			marks = append(marks, mark)
 			return nil
-		})
+		}
+		err := leader.ScanMarks(snapshot, horizon, func(hash block.Hash) error { return addMark(placement.GetMark(hash)) })
+		if fserr.Is(err, fserr.Conflict) {
+			// A later control leader has raised the fence.
+			return nil, fserr.New(fserr.Unavailable, "%v", err)
+		}
+		world.Check(backup.SteppedSeries{Shard: shard}.ScanMarks(snapshot, addMark))
 		s.markSets = append(s.markSets, marks)
 		return &controlpb.ShardMarks{
 			ShardId: uint32(shard), MarkCount: uint64(len(marks)), SetId: uint64(len(s.markSets) - 1),

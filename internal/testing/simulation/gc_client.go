@@ -41,12 +41,13 @@ type gcSession struct {
 }
 
 func startGCClient(s *gcScenario, name string) *gcClient {
-	c := &gcClient{scenario: s, process: s.world.NewProcess(name), activeCount: channelCount}
+	c := &gcClient{scenario: s, process: s.world.NewProcess(name), activeCount: channelCount + 1}
 	c.process.Go(func() {
 		c.openSession()
 		for channel := range uint32(channelCount) {
 			c.process.Go(func() { c.runOperations(channel) })
 		}
+		c.process.Go(c.runExports)
 		for c.activeCount > 0 {
 			s.world.Sleep(s.world.DrawDuration(0, sessionTimeout/5))
 			c.renewSession()

@@ -29,7 +29,7 @@ const (
 // gcScenario runs garbage collection continuously while clients write, read and
 // remove files, reuse just-deleted content, and sleep past their sessions. It
 // checks that every saved or open version has three good copies of its blocks
-// at all times (B1, G1 to G5), and that all other blocks go in the end.
+// at all times (B1, G1 to G6), and that all other blocks go in the end.
 type gcScenario struct {
 	*metadata
 	bug          injectedBug
@@ -45,6 +45,8 @@ type gcScenario struct {
 	savedVersions map[uint64]*namespacepb.Version
 	removedFiles  map[uint64]bool
 	endedSessions map[ids.SessionID]bool
+	// snapshotVersions has the version in each published snapshot, by series.
+	snapshotVersions map[uint64]*namespacepb.Version
 
 	isEnding, isCollectionOver bool
 }
@@ -53,7 +55,7 @@ type gcScenario struct {
 func newGCScenario(w *world.World, shardCount int) *gcScenario {
 	s := &gcScenario{
 		savedVersions: map[uint64]*namespacepb.Version{}, removedFiles: map[uint64]bool{},
-		endedSessions: map[ids.SessionID]bool{},
+		endedSessions: map[ids.SessionID]bool{}, snapshotVersions: map[uint64]*namespacepb.Version{},
 	}
 	s.metadata = newMetadata(w, shardCount, func(replica *raftcluster.Replica) statestore.StateMachine {
 		return &controlReplica{SteppedState: control.NewSteppedState(), scenario: s, replica: replica}
@@ -61,8 +63,11 @@ func newGCScenario(w *world.World, shardCount int) *gcScenario {
 	return s
 }
 
-func runGCScenario(w *world.World) error {
+func runGCScenario(w *world.World) error { return runGCWithBug(w, noBug) }
+
+func runGCWithBug(w *world.World, bug injectedBug) error {
 	s := newGCScenario(w, 1+w.Random.IntN(2))
+	s.bug = bug
 	defer s.Close()
 	s.observeResult = s.recordResult
 	for index := range world.DrawElement(w, 8, 24, 64) {
@@ -138,6 +143,9 @@ func (s *gcScenario) recordResult(result *namespace.Result) {
 func (s *gcScenario) checkSavedFiles(event string) {
 	for _, inode := range slices.Sorted(maps.Keys(s.savedVersions)) {
 		s.checkVersion(inode, s.savedVersions[inode], event)
+	}
+	for _, series := range slices.Sorted(maps.Keys(s.snapshotVersions)) {
+		s.checkVersion(series, s.snapshotVersions[series], event+", in a snapshot")
 	}
 }
 

@@ -37,6 +37,13 @@ func TestReaderScenarioDetectsInjectedBugs(t *testing.T) {
 	})
 }
 
+func TestGCScenarioDetectsInjectedBugs(t *testing.T) {
+	requireDetection(t, runGCWithBug, "after (its publication|.*in a snapshot), block", map[string]injectedBug{
+		"pin after the cut":             bugPinAfterCut,
+		"publication without the fence": bugPublicationWithoutFence,
+	})
+}
+
 // requireDetection requires, for each of bugs, a seed that fails with expectedPattern and passes without the bug.
 func requireDetection(
 	t *testing.T, run func(*world.World, injectedBug) error, expectedPattern string, bugs map[string]injectedBug,

@@ -40,6 +40,8 @@ const (
 	bugConfirmationByLaterTerm
 	bugEarlyAcknowledgement
 	bugUnreportedClosedReader
+	bugPinAfterCut
+	bugPublicationWithoutFence
 )
 
 // leaseScenario runs the namespace workload and changes of inodes through lease caches, with

@@ -79,6 +79,9 @@ type shardLeader struct {
 }
 
 func (s *shardReplica) Apply(batch *pebble.Batch, index uint64, command []byte) (any, error) {
+	if command[0] == seriesUpdateTag {
+		return s.applySeriesUpdate(batch, command)
+	}
 	result, err := s.Replica.Apply(batch, index, command)
 	if err != nil {
 		return nil, err

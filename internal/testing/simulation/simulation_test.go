@@ -54,7 +54,7 @@ var (
 		}, transactionEvents...),
 		"gc": {
 			"GC cycle", "commit", "fenced commit", "expired session", "file read", "hold", "storage crash",
-			"swept block",
+			"swept block", "snapshot", "fenced snapshot",
 		},
 		"locks": {"checked lock", "lost lock", "expired session", "prepare, MODE_STAGE"},
 		"readers": {
