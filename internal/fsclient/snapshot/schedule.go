@@ -86,12 +86,12 @@ func (s *Store) deleteExpiredSnapshots(ctx context.Context, directory uint64) (d
 			names = append(names, snapshot.Name)
 		}
 	}
-	expiredCount := len(names) - int(series.Schedule.RetainedCount)
-	if expiredCount <= 0 {
+	expired := slices.DeleteFunc(names[:max(len(names)-int(series.Schedule.RetainedCount), 0)], series.IsBeingPushed)
+	if len(expired) == 0 {
 		return 0, nil
 	}
-	if err := s.DeleteSnapshots(ctx, directory, names[:expiredCount]...); err != nil {
+	if err := s.DeleteSnapshots(ctx, directory, expired...); err != nil {
 		return 0, err
 	}
-	return expiredCount, nil
+	return len(expired), nil
 }

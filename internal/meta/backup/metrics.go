@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,13 +14,16 @@ import (
 
 const metricsInterval = 2 * time.Second
 
-// ExportMetrics updates the time of the newest backup until ctx ends. A scrape does not
-// read the shards itself, because it must also succeed while the disk hangs.
+// ExportMetrics updates the time of the newest backup and the lag of mirrors until ctx ends. A scrape does
+// not read the shards itself, because it must also succeed while the disk hangs.
 func (s *Service) ExportMetrics(ctx context.Context, registerer prometheus.Registerer) {
 	gauge := promauto.With(registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "vulcan_meta_backup_timestamp_seconds",
 		Help: "Time of the newest held backup, as the minimum over the shards that this node leads. 0 if one has none.",
 	})
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { s.exportMirrorLag(ctx, registerer) })
 	for isRunning := true; isRunning; isRunning = ctxtime.Sleep(ctx, metricsInterval) {
 		gauge.Set(s.getBackupTimestamp())
 	}

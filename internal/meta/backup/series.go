@@ -63,6 +63,9 @@ func (m *machine) applySeriesUpdate(batch *pebble.Batch, update *snapshotpb.Upda
 	if err != nil || series.Revision == update.Id {
 		return nil, err
 	}
+	if (update.GetSetMirror() != nil || update.GetRemoveMirror() != "") && !m.restore.GetIsImporting() {
+		return applyMirrorUpdate(batch, seriesKey, series, update)
+	}
 	if series.Revision != update.ExpectedRevision || m.restore.GetIsImporting() {
 		return fserr.New(fserr.Conflict, "another command has changed the snapshots of the directory"), nil
 	}
@@ -100,7 +103,7 @@ func (m *machine) applySeriesUpdate(batch *pebble.Batch, update *snapshotpb.Upda
 func (m *machine) publishSnapshot(
 	batch *pebble.Batch, series *snapshotpb.Series, publication *snapshotpb.Publication,
 ) (refusal any, _ error) {
-	shard, err := namespace.ReadShardRecord(batch, m.group.GetID())
+	shard, err := namespace.ReadShardRecord(batch, m.id)
 	switch {
 	case err != nil:
 		return nil, err

@@ -167,7 +167,9 @@ func (l *controlLeader) BuildMarks(
 			marks = append(marks, mark)
 			return nil
 		}
-		err := leader.ScanMarks(snapshot, horizon, func(hash block.Hash) error { return addMark(placement.GetMark(hash)) })
+		err := leader.ScanMarks(snapshot, horizon, func(hash block.Hash) error {
+			return addMark(placement.GetMark(hash))
+		})
 		if fserr.Is(err, fserr.Conflict) {
 			// A later control leader has raised the fence.
 			return nil, fserr.New(fserr.Unavailable, "%v", err)

@@ -47,9 +47,10 @@ func (c *gcClient) exportFile(inode uint64) {
 		session.pins[exportChannel] = epoch
 	}
 	defer delete(session.pins, exportChannel)
-	state, err := readShard(s.metadata, inode, func(reader namespace.Reader, _ *struct{}) (*namespacepb.InodeState, error) {
-		return reader.GetInode(ids.Inode(inode))
-	}, nil)
+	state, err := readShard(s.metadata, inode,
+		func(reader namespace.Reader, _ *struct{}) (*namespacepb.InodeState, error) {
+			return reader.GetInode(ids.Inode(inode))
+		}, nil)
 	if err != nil || state.Attributes.LinkCount == 0 {
 		return
 	}

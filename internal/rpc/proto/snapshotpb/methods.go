@@ -45,5 +45,7 @@ func (s *Series) FindSnapshot(name string) *Snapshot {
 	return nil
 }
 
-// IsEmpty reports whether the series has neither a snapshot nor a schedule.
-func (s *Series) IsEmpty() bool { return len(s.Snapshots) == 0 && s.Schedule.GetIntervalNs() == 0 }
+// IsEmpty reports whether the series has no snapshot, schedule or mirror.
+func (s *Series) IsEmpty() bool {
+	return len(s.Snapshots) == 0 && s.Schedule.GetIntervalNs() == 0 && len(s.Mirrors) == 0
+}

@@ -213,8 +213,10 @@ type Series struct {
 	// The sum of Update.marked_bytes over mark_sets.
 	PinnedBytes uint64 `protobuf:"varint,6,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"`
 	// The project of the directory in the newest snapshot.
-	Project       uint64    `protobuf:"varint,7,opt,name=project,proto3" json:"project,omitempty"`
-	Schedule      *Schedule `protobuf:"bytes,8,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Project  uint64    `protobuf:"varint,7,opt,name=project,proto3" json:"project,omitempty"`
+	Schedule *Schedule `protobuf:"bytes,8,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// The targets that the series was pushed to.
+	Mirrors       []*Mirror `protobuf:"bytes,16,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,146 @@ func (x *Series) GetSchedule() *Schedule {
 	return nil
 }
 
+func (x *Series) GetMirrors() []*Mirror {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
+}
+
+// Mirror is what the cluster knows of one off-site target. The target itself is authoritative.
+type Mirror struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An absolute path or an s3:// URL.
+	Location string `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	// Snapshot.time_ns of the newest snapshot that a push completed, or 0.
+	PushedTimeNs int64 `protobuf:"fixed64,2,opt,name=pushed_time_ns,json=pushedTimeNs,proto3" json:"pushed_time_ns,omitempty"`
+	// The snapshot that a running or interrupted push copies. A schedule does not expire it.
+	ActiveSnapshot string `protobuf:"bytes,3,opt,name=active_snapshot,json=activeSnapshot,proto3" json:"active_snapshot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Mirror) Reset() {
+	*x = Mirror{}
+	mi := &file_snapshotpb_series_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mirror) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mirror) ProtoMessage() {}
+
+func (x *Mirror) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshotpb_series_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
+func (*Mirror) Descriptor() ([]byte, []int) {
+	return file_snapshotpb_series_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Mirror) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *Mirror) GetPushedTimeNs() int64 {
+	if x != nil {
+		return x.PushedTimeNs
+	}
+	return 0
+}
+
+func (x *Mirror) GetActiveSnapshot() string {
+	if x != nil {
+		return x.ActiveSnapshot
+	}
+	return ""
+}
+
+// MirrorRoot is the record of one snapshot at a target.
+type MirrorRoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Series        uint64                 `protobuf:"varint,2,opt,name=series,proto3" json:"series,omitempty"`
+	Path          []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Snapshot      *Snapshot              `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorRoot) Reset() {
+	*x = MirrorRoot{}
+	mi := &file_snapshotpb_series_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorRoot) ProtoMessage() {}
+
+func (x *MirrorRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshotpb_series_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorRoot.ProtoReflect.Descriptor instead.
+func (*MirrorRoot) Descriptor() ([]byte, []int) {
+	return file_snapshotpb_series_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MirrorRoot) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *MirrorRoot) GetSeries() uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+func (x *MirrorRoot) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *MirrorRoot) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
 // Update is a call and a log entry. It fails with Conflict unless the series has expected_revision.
 type Update struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -319,6 +461,8 @@ type Update struct {
 	//	*Update_Delete
 	//	*Update_Compact
 	//	*Update_SetSchedule
+	//	*Update_SetMirror
+	//	*Update_RemoveMirror
 	Action isUpdate_Action `protobuf_oneof:"action"`
 	// With publish and compact: the lengths of the blocks in the mark set.
 	MarkedBytes uint64 `protobuf:"varint,9,opt,name=marked_bytes,json=markedBytes,proto3" json:"marked_bytes,omitempty"`
@@ -330,7 +474,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_snapshotpb_series_proto_msgTypes[3]
+	mi := &file_snapshotpb_series_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +486,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshotpb_series_proto_msgTypes[3]
+	mi := &file_snapshotpb_series_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +499,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_snapshotpb_series_proto_rawDescGZIP(), []int{3}
+	return file_snapshotpb_series_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Update) GetDirectory() uint64 {
@@ -431,6 +575,24 @@ func (x *Update) GetSetSchedule() *Schedule {
 	return nil
 }
 
+func (x *Update) GetSetMirror() *Mirror {
+	if x != nil {
+		if x, ok := x.Action.(*Update_SetMirror); ok {
+			return x.SetMirror
+		}
+	}
+	return nil
+}
+
+func (x *Update) GetRemoveMirror() string {
+	if x != nil {
+		if x, ok := x.Action.(*Update_RemoveMirror); ok {
+			return x.RemoveMirror
+		}
+	}
+	return ""
+}
+
 func (x *Update) GetMarkedBytes() uint64 {
 	if x != nil {
 		return x.MarkedBytes
@@ -471,6 +633,16 @@ type Update_SetSchedule struct {
 	SetSchedule *Schedule `protobuf:"bytes,8,opt,name=set_schedule,json=setSchedule,proto3,oneof"`
 }
 
+type Update_SetMirror struct {
+	// These two neither check nor change the revision, so a push restarts no publication.
+	SetMirror *Mirror `protobuf:"bytes,16,opt,name=set_mirror,json=setMirror,proto3,oneof"`
+}
+
+type Update_RemoveMirror struct {
+	// The location of a mirror.
+	RemoveMirror string `protobuf:"bytes,17,opt,name=remove_mirror,json=removeMirror,proto3,oneof"`
+}
+
 func (*Update_AddMarks) isUpdate_Action() {}
 
 func (*Update_Publish) isUpdate_Action() {}
@@ -480,6 +652,10 @@ func (*Update_Delete) isUpdate_Action() {}
 func (*Update_Compact) isUpdate_Action() {}
 
 func (*Update_SetSchedule) isUpdate_Action() {}
+
+func (*Update_SetMirror) isUpdate_Action() {}
+
+func (*Update_RemoveMirror) isUpdate_Action() {}
 
 type MarkChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -492,7 +668,7 @@ type MarkChunk struct {
 
 func (x *MarkChunk) Reset() {
 	*x = MarkChunk{}
-	mi := &file_snapshotpb_series_proto_msgTypes[4]
+	mi := &file_snapshotpb_series_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +680,7 @@ func (x *MarkChunk) String() string {
 func (*MarkChunk) ProtoMessage() {}
 
 func (x *MarkChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshotpb_series_proto_msgTypes[4]
+	mi := &file_snapshotpb_series_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +693,7 @@ func (x *MarkChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkChunk.ProtoReflect.Descriptor instead.
 func (*MarkChunk) Descriptor() ([]byte, []int) {
-	return file_snapshotpb_series_proto_rawDescGZIP(), []int{4}
+	return file_snapshotpb_series_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MarkChunk) GetIndex() uint32 {
@@ -547,7 +723,7 @@ type Publication struct {
 
 func (x *Publication) Reset() {
 	*x = Publication{}
-	mi := &file_snapshotpb_series_proto_msgTypes[5]
+	mi := &file_snapshotpb_series_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +735,7 @@ func (x *Publication) String() string {
 func (*Publication) ProtoMessage() {}
 
 func (x *Publication) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshotpb_series_proto_msgTypes[5]
+	mi := &file_snapshotpb_series_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +748,7 @@ func (x *Publication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publication.ProtoReflect.Descriptor instead.
 func (*Publication) Descriptor() ([]byte, []int) {
-	return file_snapshotpb_series_proto_rawDescGZIP(), []int{5}
+	return file_snapshotpb_series_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Publication) GetSnapshot() *Snapshot {
@@ -604,7 +780,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_snapshotpb_series_proto_msgTypes[6]
+	mi := &file_snapshotpb_series_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +792,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshotpb_series_proto_msgTypes[6]
+	mi := &file_snapshotpb_series_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +805,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_snapshotpb_series_proto_rawDescGZIP(), []int{6}
+	return file_snapshotpb_series_proto_rawDescGZIP(), []int{8}
 }
 
 type ListSeriesRequest struct {
@@ -645,7 +821,7 @@ type ListSeriesRequest struct {
 
 func (x *ListSeriesRequest) Reset() {
 	*x = ListSeriesRequest{}
-	mi := &file_snapshotpb_series_proto_msgTypes[7]
+	mi := &file_snapshotpb_series_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +833,7 @@ func (x *ListSeriesRequest) String() string {
 func (*ListSeriesRequest) ProtoMessage() {}
 
 func (x *ListSeriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshotpb_series_proto_msgTypes[7]
+	mi := &file_snapshotpb_series_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +846,7 @@ func (x *ListSeriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSeriesRequest.ProtoReflect.Descriptor instead.
 func (*ListSeriesRequest) Descriptor() ([]byte, []int) {
-	return file_snapshotpb_series_proto_rawDescGZIP(), []int{7}
+	return file_snapshotpb_series_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListSeriesRequest) GetShardId() uint32 {
@@ -704,7 +880,7 @@ type ListSeriesResponse struct {
 
 func (x *ListSeriesResponse) Reset() {
 	*x = ListSeriesResponse{}
-	mi := &file_snapshotpb_series_proto_msgTypes[8]
+	mi := &file_snapshotpb_series_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +892,7 @@ func (x *ListSeriesResponse) String() string {
 func (*ListSeriesResponse) ProtoMessage() {}
 
 func (x *ListSeriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshotpb_series_proto_msgTypes[8]
+	mi := &file_snapshotpb_series_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +905,7 @@ func (x *ListSeriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSeriesResponse.ProtoReflect.Descriptor instead.
 func (*ListSeriesResponse) Descriptor() ([]byte, []int) {
-	return file_snapshotpb_series_proto_rawDescGZIP(), []int{8}
+	return file_snapshotpb_series_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListSeriesResponse) GetSeries() []*Series {
@@ -759,7 +935,7 @@ const file_snapshotpb_series_proto_rawDesc = "" +
 	"\vinterval_ns\x18\x01 \x01(\x03R\n" +
 	"intervalNs\x12%\n" +
 	"\x0eretained_count\x18\x02 \x01(\rR\rretainedCount\x12\x1b\n" +
-	"\tis_shared\x18\x03 \x01(\bR\bisShared\"\xa0\x02\n" +
+	"\tis_shared\x18\x03 \x01(\bR\bisShared\"\xd3\x02\n" +
 	"\x06Series\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1a\n" +
@@ -768,7 +944,19 @@ const file_snapshotpb_series_proto_rawDesc = "" +
 	"\tmark_sets\x18\x05 \x03(\x06R\bmarkSets\x12!\n" +
 	"\fpinned_bytes\x18\x06 \x01(\x04R\vpinnedBytes\x12\x18\n" +
 	"\aproject\x18\a \x01(\x04R\aproject\x125\n" +
-	"\bschedule\x18\b \x01(\v2\x19.vulcan.snapshot.ScheduleR\bschedule\"\x8f\x03\n" +
+	"\bschedule\x18\b \x01(\v2\x19.vulcan.snapshot.ScheduleR\bschedule\x121\n" +
+	"\amirrors\x18\x10 \x03(\v2\x17.vulcan.snapshot.MirrorR\amirrors\"s\n" +
+	"\x06Mirror\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\tR\blocation\x12$\n" +
+	"\x0epushed_time_ns\x18\x02 \x01(\x10R\fpushedTimeNs\x12'\n" +
+	"\x0factive_snapshot\x18\x03 \x01(\tR\x0eactiveSnapshot\"\x8e\x01\n" +
+	"\n" +
+	"MirrorRoot\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
+	"\x06series\x18\x02 \x01(\x04R\x06series\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\x125\n" +
+	"\bsnapshot\x18\x04 \x01(\v2\x19.vulcan.snapshot.SnapshotR\bsnapshot\"\xf0\x03\n" +
 	"\x06Update\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12+\n" +
 	"\x11expected_revision\x18\x02 \x01(\x06R\x10expectedRevision\x12\x0e\n" +
@@ -777,7 +965,10 @@ const file_snapshotpb_series_proto_rawDesc = "" +
 	"\apublish\x18\x05 \x01(\v2\x1c.vulcan.snapshot.PublicationH\x00R\apublish\x12\x18\n" +
 	"\x06delete\x18\x06 \x01(\tH\x00R\x06delete\x12\x1a\n" +
 	"\acompact\x18\a \x01(\bH\x00R\acompact\x12>\n" +
-	"\fset_schedule\x18\b \x01(\v2\x19.vulcan.snapshot.ScheduleH\x00R\vsetSchedule\x12!\n" +
+	"\fset_schedule\x18\b \x01(\v2\x19.vulcan.snapshot.ScheduleH\x00R\vsetSchedule\x128\n" +
+	"\n" +
+	"set_mirror\x18\x10 \x01(\v2\x17.vulcan.snapshot.MirrorH\x00R\tsetMirror\x12%\n" +
+	"\rremove_mirror\x18\x11 \x01(\tH\x00R\fremoveMirror\x12!\n" +
 	"\fmarked_bytes\x18\t \x01(\x04R\vmarkedBytes\x12\x12\n" +
 	"\x04path\x18\n" +
 	" \x01(\fR\x04pathB\b\n" +
@@ -809,33 +1000,38 @@ func file_snapshotpb_series_proto_rawDescGZIP() []byte {
 	return file_snapshotpb_series_proto_rawDescData
 }
 
-var file_snapshotpb_series_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_snapshotpb_series_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_snapshotpb_series_proto_goTypes = []any{
 	(*Snapshot)(nil),           // 0: vulcan.snapshot.Snapshot
 	(*Schedule)(nil),           // 1: vulcan.snapshot.Schedule
 	(*Series)(nil),             // 2: vulcan.snapshot.Series
-	(*Update)(nil),             // 3: vulcan.snapshot.Update
-	(*MarkChunk)(nil),          // 4: vulcan.snapshot.MarkChunk
-	(*Publication)(nil),        // 5: vulcan.snapshot.Publication
-	(*UpdateResponse)(nil),     // 6: vulcan.snapshot.UpdateResponse
-	(*ListSeriesRequest)(nil),  // 7: vulcan.snapshot.ListSeriesRequest
-	(*ListSeriesResponse)(nil), // 8: vulcan.snapshot.ListSeriesResponse
-	(*Entry)(nil),              // 9: vulcan.snapshot.Entry
+	(*Mirror)(nil),             // 3: vulcan.snapshot.Mirror
+	(*MirrorRoot)(nil),         // 4: vulcan.snapshot.MirrorRoot
+	(*Update)(nil),             // 5: vulcan.snapshot.Update
+	(*MarkChunk)(nil),          // 6: vulcan.snapshot.MarkChunk
+	(*Publication)(nil),        // 7: vulcan.snapshot.Publication
+	(*UpdateResponse)(nil),     // 8: vulcan.snapshot.UpdateResponse
+	(*ListSeriesRequest)(nil),  // 9: vulcan.snapshot.ListSeriesRequest
+	(*ListSeriesResponse)(nil), // 10: vulcan.snapshot.ListSeriesResponse
+	(*Entry)(nil),              // 11: vulcan.snapshot.Entry
 }
 var file_snapshotpb_series_proto_depIdxs = []int32{
-	9, // 0: vulcan.snapshot.Snapshot.root:type_name -> vulcan.snapshot.Entry
-	0, // 1: vulcan.snapshot.Series.snapshots:type_name -> vulcan.snapshot.Snapshot
-	1, // 2: vulcan.snapshot.Series.schedule:type_name -> vulcan.snapshot.Schedule
-	4, // 3: vulcan.snapshot.Update.add_marks:type_name -> vulcan.snapshot.MarkChunk
-	5, // 4: vulcan.snapshot.Update.publish:type_name -> vulcan.snapshot.Publication
-	1, // 5: vulcan.snapshot.Update.set_schedule:type_name -> vulcan.snapshot.Schedule
-	0, // 6: vulcan.snapshot.Publication.snapshot:type_name -> vulcan.snapshot.Snapshot
-	2, // 7: vulcan.snapshot.ListSeriesResponse.series:type_name -> vulcan.snapshot.Series
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	11, // 0: vulcan.snapshot.Snapshot.root:type_name -> vulcan.snapshot.Entry
+	0,  // 1: vulcan.snapshot.Series.snapshots:type_name -> vulcan.snapshot.Snapshot
+	1,  // 2: vulcan.snapshot.Series.schedule:type_name -> vulcan.snapshot.Schedule
+	3,  // 3: vulcan.snapshot.Series.mirrors:type_name -> vulcan.snapshot.Mirror
+	0,  // 4: vulcan.snapshot.MirrorRoot.snapshot:type_name -> vulcan.snapshot.Snapshot
+	6,  // 5: vulcan.snapshot.Update.add_marks:type_name -> vulcan.snapshot.MarkChunk
+	7,  // 6: vulcan.snapshot.Update.publish:type_name -> vulcan.snapshot.Publication
+	1,  // 7: vulcan.snapshot.Update.set_schedule:type_name -> vulcan.snapshot.Schedule
+	3,  // 8: vulcan.snapshot.Update.set_mirror:type_name -> vulcan.snapshot.Mirror
+	0,  // 9: vulcan.snapshot.Publication.snapshot:type_name -> vulcan.snapshot.Snapshot
+	2,  // 10: vulcan.snapshot.ListSeriesResponse.series:type_name -> vulcan.snapshot.Series
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_snapshotpb_series_proto_init() }
@@ -844,12 +1040,14 @@ func file_snapshotpb_series_proto_init() {
 		return
 	}
 	file_snapshotpb_tree_proto_init()
-	file_snapshotpb_series_proto_msgTypes[3].OneofWrappers = []any{
+	file_snapshotpb_series_proto_msgTypes[5].OneofWrappers = []any{
 		(*Update_AddMarks)(nil),
 		(*Update_Publish)(nil),
 		(*Update_Delete)(nil),
 		(*Update_Compact)(nil),
 		(*Update_SetSchedule)(nil),
+		(*Update_SetMirror)(nil),
+		(*Update_RemoveMirror)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -857,7 +1055,7 @@ func file_snapshotpb_series_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshotpb_series_proto_rawDesc), len(file_snapshotpb_series_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
