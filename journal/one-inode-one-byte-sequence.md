@@ -29,7 +29,8 @@ inode's page fault, and missed pages that `read` had cached. Now a page is cache
 stores sends a READ, at which a clean open takes the mapped copy. That also made three of the five idioms work.
 
 - Siblings for all opens were rejected without a trial: Fortran opens its inputs read-write, and 64 ranks would evict each other's pages.
-- Joining at a `read` call would need no `/proc`, but it mixes two versions for a reader. Such pages are evicted after 1 ms instead.
+- Joining at a `read` call would need no `/proc`, but it mixes two versions for a reader. Such pages are evicted after 1 ms instead
+  ([mapping-after-read](bugs/mapping-after-read.md)).
 - Evicting them before the reply does not work: the reader would find its page missing and ask again.
 - At first a write evicted its siblings' pages up to the end of the file. With three busy siblings that deadlocked with their READ
   requests, and writes returned before they were visible. It now evicts only the cached pages that it has changed.
@@ -54,7 +55,7 @@ four gaps, and the errors did not recur once they were closed:
 
 If `/proc/PID/maps` is unreadable, a child process drops the unused pages and asks `pagemap` whether another process has mapped one of
 the rest. Residency alone would count pages in a pipe. A mapping that has touched no page leaves no trace in the kernel's cache, so
-there it counts from its first access, as all mappings did in 0.5.0.
+there it counts from its first access, as all mappings did in 0.5.0 ([unobserved-mapping](bugs/unobserved-mapping.md)).
 
 ## Buffered writes
 

@@ -2,15 +2,17 @@
 
 - **Found by** `TestOpensThatPrecedeAMapping/ConcurrentCallsOnThreeInodesSeeEarlierOnes`, in 1 of 11 runs in guests, on Linux 6.12.
 - **Symptom.** Directly after an `msync`, workers read counters that were one store old.
-- **Suspected cause.** Before Linux 6.16, an eviction does not wait for a writeback that `msync` has begun. `releasePages` waits for it,
+- **Cause.** Before Linux 6.16, an eviction does not wait for a writeback that `msync` has begun. `releasePages` waited for it,
   but other evictions also marked the page as uncached, so a sibling's READ skipped that wait.
-- **Insufficient fix.** On those kernels, only `releasePages` marks the mapped pages of a sibling as uncached.
-- **Still open.** The case then passed 30 of 30 runs alone, but then failed on 6.12 with an untraced `EIO`. Both failures came from
-  the whole test, so reproduce it that way. `test/kernel-tests.txt` omits the case until it is fixed.
-- **The `EIO` is the timeout of `acquirePages`.** It occurred in 1 of 32 runs of the whole test on 6.12, and no run missed a store. Two READ
-  requests timed out within 3 ms of each other on the same page. That suggests a cycle of waits, which has not been traced.
-- **Gaps found by reading, without a reproduction.**
-  - `acquirePages` waits for a whole `releasePages`, even after a READ of that sibling has shown that the page is gone. The child of
-    `DrainPages` then waits for the page lock of that READ. A `cachedpages.Watch` could end the wait, as it does in `repairPages`:
-    `fuse_do_readpage` and `fuse_readahead` wait for a page's writeback before they send a READ.
-  - `DrainPages` only logs a failure of its child, and `releasePages` then marks the pages as uncached. That must be an error.
+- **First fix, which added an `EIO`.** Evicted pages stayed marked as cached. `acquirePages` then timed out in 1 of 32 runs.
+- **Cause of that timeout.** Stacks at the timeout, on 6.12 and on Linux 7.3 with the same code path forced, showed no cycle. The eviction or its
+  child was waiting for a page lock that a third process held for a request. The probable cause is starvation: a partial write keeps an absent
+  page locked, and it repaired pages that only counted as cached, which costs `repairTimeout`. Linux lets a waiter lose a page lock five times.
+- **Fix.** The tracker has a second set, of evicted pages that are not drained yet. Only `releasePages` uses it, so writes repair no absent page.
+- **Silent gaps that were closed with it,** all found by reading:
+  - A failure of `DrainPages` was only logged. It is now `EIO`.
+  - Only an inode that was known to be mapped was drained. A mapping of pages that `read` has cached sends no request before its first
+    writeback, so all siblings are now drained. On those kernels, siblings that only read the same pages pay a call of a child per eviction.
+  - A write returned after `repairTimeout`, whoever delayed the eviction. That now needs a running write on that inode and no running
+    read of its pages. Otherwise the write gives `EIO` after 5 s.
+- **Failed attempt.** Ending the wait at the sibling's next READ (56a2cfeb) gave 6 failures in 30 runs, one with a stale read.

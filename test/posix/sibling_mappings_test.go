@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -19,6 +20,7 @@ func TestOpensThatPrecedeAMapping(t *testing.T) {
 		testConcurrentCallsOnThreeInodesSeeEarlierOnes,
 		testEarlierIndependentOpenWritesIntoAMapping,
 		testEarlierReaderKeepsItsVersionBesideStores,
+		testIncrementAfterAReadUndoesNoStore,
 		testLaterOpenJoinsTheMappingOfAFormerSource,
 		testFaultInTheMiddleSeesARecipientsSave,
 		testReaderOfAMappingProcessSeesItsWorkersStores,
@@ -127,6 +129,25 @@ mapping = store_pages(mmap.mmap(open_file(), 0), "MMM")
 send_line((content + os.read(reader, 3 * page_bytes))[::page_bytes].decode())`))
 }
 
+// The increment usually reaches the page that pread has cached, which lacks the store of the other mapping.
+func testIncrementAfterAReadUndoesNoStore(t *testing.T, f fixture) {
+	for index := range 10 {
+		require.Contains(t, []string{"6..", "EIO 5.."}, runMappedWorkers(t, f, fmt.Sprint("file", index), `
+reader = open_file()
+os.read(reader, 1)
+mapping = mmap.mmap(open_file(), 0)
+mapping[0] = ord("5")
+later_mapping = mmap.mmap(reader, 0)
+os.pread(reader, 1, 0)
+later_mapping[0] += 1
+try: later_mapping.flush()
+except OSError as error: result = errno.errorcode[error.errno] + " "
+else: result = ""
+mapping.flush()
+send_line(result + read_saved())`))
+	}
+}
+
 func testLaterOpenJoinsTheMappingOfAFormerSource(t *testing.T, f fixture) {
 	require.Equal(t, "CPL", runMappedWorkers(t, f, "file", `
 holder = open_file()
@@ -189,6 +210,7 @@ func TestMappingsThatProcDoesNotShow(t *testing.T) {
 		testEarlierIndependentOpenWritesIntoAMapping,
 		testMappingsOfOneProcessExchangeStores,
 		testPagesInAPipeJoinNoOpens,
+		testUntouchedMappingUndoesNoSave,
 	)
 }
 
@@ -200,6 +222,15 @@ writer = os.open(path, os.O_WRONLY | os.O_DSYNC)
 assert mapping[0] == ord(".")
 write_page(writer, 0, "W")
 send_line(chr(mapping[0]))`))
+}
+
+func testUntouchedMappingUndoesNoSave(t *testing.T, f fixture) {
+	require.Equal(t, "WM.", runMappedWorkers(t, f, "file", `
+mapping = mmap.mmap(open_file(), 0)
+writer = open_file()
+write_page(writer, 0, "W")
+store_pages(mapping, " M")
+report_call(os.fsync, writer)`))
 }
 
 func testPagesInAPipeJoinNoOpens(t *testing.T, f fixture) {

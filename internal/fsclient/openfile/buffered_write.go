@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ import (
 
 // This file orders buffered writes with evictions and writebacks. Package cachedpages describes the races.
 
-// repairTimeout ends the wait of a write for the eviction of a page that it has locked itself. Linux keeps that lock
+// repairTimeout ends the wait of a write for the eviction of a page that a write may have locked. Linux keeps that lock
 // only on the last page, and only if no call can read that page.
 const repairTimeout = time.Second
 
@@ -73,13 +74,14 @@ func (v *View) addRepairLocked(target *View, missed filedata.RangeSet) {
 
 // finishBufferedWrite makes the running write through v visible in all views. It does not wait for the eviction of a
 // sibling's other stale pages, because a READ that has locked one of them may be waiting for the write's own page.
-func (v *View) finishBufferedWrite(ctx context.Context) {
-	v.repairPages(ctx)
+func (v *View) finishBufferedWrite(ctx context.Context) error {
+	err := v.repairPages(ctx)
 	v.file.synchronizeSelectedViews(ctx, v, func(other *View) bool { return !other.isSiblingOfEqualSize(v) })
+	return err
 }
 
 // repairPages evicts the pages that may lack the running buffered write through v.
-func (v *View) repairPages(ctx context.Context) {
+func (v *View) repairPages(ctx context.Context) (firstErr error) {
 	f := v.file
 	f.mu.Lock()
 	repairs := v.cache.repairs
@@ -95,12 +97,26 @@ func (v *View) repairPages(ctx context.Context) {
 			cache := &repair.view.cache
 			cache.outdated = sliceedit.RemoveElement(slices.Clone(cache.outdated), repair.outdated)
 		})
+		firstErr = cmp.Or(firstErr, repair.waitForEviction(done))
+	}
+	return firstErr
+}
+
+// waitForEviction returns once done is closed, or no call can read the outdated pages for another reason.
+func (r pageRepair) waitForEviction(done <-chan struct{}) error {
+	for range mappingSizeTimeout / repairTimeout {
 		select {
 		case <-done:
-		case <-repair.watch.Done():
+			return nil
+		case <-r.watch.Done():
+			return nil
 		case <-time.After(repairTimeout):
 		}
+		if r.view.bufferedWriteCount.Load() > 0 && r.view.pageReadCount.Load() == 0 {
+			return nil
+		}
 	}
+	return r.view.newPageTimeoutError(r.pages)
 }
 
 // toPages returns the pages that have the bytes from start to end.
@@ -111,7 +127,7 @@ func toPages(start, end int64) filedata.Range {
 // evictPages writes back and drops pages. With usesInodeLock it first waits for running writes.
 func (v *View) evictPages(ctx context.Context, pages filedata.Range, usesInodeLock bool) {
 	f, cache := v.file, v.file.table.cache
-	finish := evaluate(f, func() func(bool) { return v.pages.BeginEviction(pages) })
+	finish := evaluate(f, func() func(bool) { return v.pages.BeginEviction(pages, f.isUnmapAsynchronous()) })
 	invalidate := func() { cache.InvalidatePages(v.ID, pages.Start, pages.End-pages.Start) }
 	hadInodeLock := false
 	if usesInodeLock {
@@ -121,13 +137,7 @@ func (v *View) evictPages(ctx context.Context, pages filedata.Range, usesInodeLo
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	cached := v.pages.ListCached(pages)
 	finish(hadInodeLock)
-	// Before Linux 6.16, an earlier writeback can outlast the eviction, so a sibling must still call releasePages.
-	sharesCopy := func(other *View) bool { return other != v && other.mapping.copy == v.mapping.copy }
-	if v.mapping.isShared && slices.ContainsFunc(f.views, sharesCopy) && f.isUnmapAsynchronous() {
-		v.pages.KeepCached(cached)
-	}
 }
 
 // startTask runs task in the background.

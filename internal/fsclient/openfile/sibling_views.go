@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,10 +18,7 @@ import (
 //   - A page is cached in at most one sibling. So a view that needs another's stores sends a READ.
 //   - A view without unsaved changes takes the working copy of a mapped sibling, at its next page fault or change.
 //
-// A read call does not, because it must not mix two versions.
-
-// readPageLifetime is how long the pages of a read call stay cached beside a mapped sibling with another working copy.
-const readPageLifetime = time.Millisecond
+// A read call does not, because it must not mix two versions (diverged_pages.go).
 
 // PageReader describes the cause of a read of pages.
 type PageReader struct {
@@ -94,55 +92,73 @@ func (h *Handle) acquirePages(ctx context.Context, pages filedata.Range) error {
 	for {
 		siblings := h.listSiblingsLocked()
 		index := slices.IndexFunc(siblings, func(sibling *View) bool {
-			return (!h.usesDirectIO || sibling.mapping.copy == h.copy) && len(sibling.pages.ListCached(pages)) > 0
+			return (!h.usesDirectIO || sibling.mapping.copy == h.copy) && len(sibling.pages.ListUnreleased(pages)) > 0
 		})
 		if index < 0 {
 			v.pages.RecordRead(pages)
 			f.mu.Unlock()
 			return nil
 		}
-		cached := siblings[index].pages.ListCached(pages)[0]
+		sibling := siblings[index]
+		unreleased := sibling.pages.ListUnreleased(pages)[0]
 		f.mu.Unlock()
+		result := make(chan error, 1)
+		go func() { result <- sibling.releasePages(context.Background(), unreleased) }()
 		select {
-		case <-startTask(func() { siblings[index].releasePages(context.Background(), cached) }):
+		case err := <-result:
+			if err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(mappingSizeTimeout):
-			return fmt.Errorf("another open of inode %d did not release the page at offset %d within %v; %s: %w",
-				f.number, cached.Start, mappingSizeTimeout, sharedDirectoryAdvice, syscall.EIO)
+			return sibling.newPageTimeoutError(unreleased)
 		}
 		f.mu.Lock()
 	}
 }
 
+func (v *View) newPageTimeoutError(pages filedata.Range) error {
+	return fmt.Errorf("another open of inode %d did not release the page at offset %d within %v; %s: %w",
+		v.file.number, pages.Start, mappingSizeTimeout, sharedDirectoryAdvice, syscall.EIO)
+}
+
 // writeBackSiblings gives the working copy of h the stores to pages in its other views, for a request that has locked
 // no page.
-func (h *Handle) writeBackSiblings(ctx context.Context, pages filedata.Range) {
+func (h *Handle) writeBackSiblings(ctx context.Context, pages filedata.Range) error {
 	siblings := evaluate(h.file, func() []*View {
 		return slices.DeleteFunc(h.listSiblingsLocked(), func(v *View) bool {
-			return v.mapping.copy != h.copy || len(v.pages.ListCached(pages)) == 0
+			return v.mapping.copy != h.copy || len(v.pages.ListUnreleased(pages)) == 0
 		})
 	})
 	for _, v := range siblings {
-		for _, cached := range evaluate(h.file, func() filedata.RangeSet { return v.pages.ListCached(pages) }) {
-			v.releasePages(ctx, cached)
+		for _, unreleased := range evaluate(h.file, func() filedata.RangeSet { return v.pages.ListUnreleased(pages) }) {
+			if err := v.releasePages(ctx, unreleased); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
 }
 
-// releasePages evicts pages for a sibling, and returns once their stores are in the working copy.
-func (v *View) releasePages(ctx context.Context, pages filedata.Range) {
-	f, cache := v.file, v.file.table.cache
-	// Before Linux 6.16, an eviction does not wait for a writeback that has begun earlier.
-	if !f.isUnmapAsynchronous() || !evaluate(f, func() bool { return v.mapping.isShared || v.mapping.lock != nil }) {
+// releasePages evicts pages for a sibling, and returns once their stores are in the working copy. Before Linux 6.16,
+// an eviction does not wait for a writeback that has begun earlier, which can be the first evidence of a mapping.
+func (v *View) releasePages(ctx context.Context, pages filedata.Range) error {
+	f := v.file
+	if !f.isUnmapAsynchronous() {
 		v.evictPages(ctx, pages, false)
-		return
+		return nil
 	}
-	finish := evaluate(f, func() func(bool) { return v.pages.BeginEviction(pages) })
-	cache.DrainPages(ctx, v.ID, pages.Start, pages.End-pages.Start)
+	finish := evaluate(f, func() func(bool) { return v.pages.BeginDrain(pages) })
+	v.evictPages(ctx, pages, false)
+	err := f.table.cache.DrainPages(ctx, v.ID, pages.Start, pages.End-pages.Start)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	finish(false)
+	if finish(err == nil); err == nil || ctx.Err() != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return fmt.Errorf("cannot wait for the stores of another open to inode %d at offset %d (%s); %s: %w",
+		f.number, pages.Start, err.Error(), sharedDirectoryAdvice, syscall.EIO)
 }
 
 // joinSiblingForRead follows acquirePages. It fails if a mapping of h would miss the stores of a sibling.
@@ -151,14 +167,8 @@ func (h *Handle) joinSiblingForRead(ctx context.Context, pages filedata.Range, i
 	if h.usesDirectIO || len(evaluate(f, h.listSiblingsLocked)) == 0 {
 		return nil
 	}
-	hasSibling := func(isSelected func(*View) bool) bool {
-		return evaluate(f, func() bool { return slices.ContainsFunc(h.listOtherSiblingsLocked(), isSelected) })
-	}
 	if !evaluate(f, v.isMappedLocked) && !isMappingFault() {
-		if hasSibling((*View).isMappedLocked) { // A later mapping must cause its own READ.
-			time.AfterFunc(readPageLifetime, func() { v.evictPages(context.Background(), pages, false) })
-		}
-		return nil
+		return h.limitDivergedPages(ctx, pages)
 	}
 	f.mu.Lock()
 	v.mapping.isShared = true
@@ -166,7 +176,8 @@ func (h *Handle) joinSiblingForRead(ctx context.Context, pages filedata.Range, i
 	if err := h.joinMappedSibling(ctx); err != nil {
 		return err
 	}
-	if hasSibling(func(sibling *View) bool { return sibling.mapping.copy.hasStores }) {
+	hasStores := func(sibling *View) bool { return sibling.mapping.copy.hasStores }
+	if evaluate(f, func() bool { return slices.ContainsFunc(h.listOtherSiblingsLocked(), hasStores) }) {
 		return fmt.Errorf("a mapping of inode %d would miss the stores of another, because its open has unsaved "+
 			"writes or locks; %s: %w", f.number, sharedDirectoryAdvice, syscall.EIO)
 	}
@@ -189,7 +200,7 @@ func (h *Handle) joinSiblingForEdit(ctx context.Context, c change) error {
 	f.detectMapping(ctx, undecided)
 	err := h.joinMappedSibling(ctx)
 	if err == nil && !c.isWriteback && !c.blocksPages {
-		h.writeBackSiblings(ctx, toPages(c.offset, appendOffset))
+		return h.writeBackSiblings(ctx, toPages(c.offset, appendOffset))
 	}
 	return err
 }

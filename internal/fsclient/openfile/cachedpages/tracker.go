@@ -28,6 +28,12 @@ type Tracker struct {
 	cached filedata.RangeSet
 	// evictions has, for each running eviction, the pages that the kernel has not received again since its start.
 	evictions []*filedata.RangeSet
+	// undrained has the evicted pages whose writeback may still be in flight.
+	undrained filedata.RangeSet
+	// drains is evictions for the running drains.
+	drains []*filedata.RangeSet
+	// diverged has the sets of MarkDiverged, without the pages that the kernel has dropped since.
+	diverged []*filedata.RangeSet
 	// mayHaveEvictedWrite is set if an eviction without the kernel's lock of the inode has followed the last write.
 	mayHaveEvictedWrite bool
 	// reread has the pages that the kernel has read since the start of that eviction, or of a running one.
@@ -51,9 +57,18 @@ func (t *Tracker) ListCached(pages filedata.Range) filedata.RangeSet {
 // HasCached reports whether the kernel may have a byte of ranges.
 func (t *Tracker) HasCached(ranges filedata.RangeSet) bool { return t.cached.Overlaps(ranges) }
 
-// RecordMissing notes the arrival of a READ of pages, which shows that the kernel has none of them.
+// ListUnreleased returns the parts of pages that the kernel may have, or whose writeback may be in flight.
+func (t *Tracker) ListUnreleased(pages filedata.Range) filedata.RangeSet {
+	return filedata.UniteRanges(t.ListCached(pages), t.undrained.Clip(pages.Start, pages.End))
+}
+
+// RecordMissing notes the arrival of a READ of pages. The kernel then has none of them, and no writeback of them.
 func (t *Tracker) RecordMissing(pages filedata.Range) {
 	t.cached.Remove(pages.Start, pages.End)
+	t.undrained.Remove(pages.Start, pages.End)
+	for _, diverged := range t.diverged {
+		diverged.Remove(pages.Start, pages.End)
+	}
 	t.watches = slices.DeleteFunc(t.watches, func(watch *Watch) bool {
 		if watch.remaining.Remove(pages.Start, pages.End); len(watch.remaining) > 0 {
 			return false
@@ -90,16 +105,9 @@ func (t *Tracker) RecordRead(pages filedata.Range) {
 	}
 }
 
-// KeepCached makes evicted pages count as cached, because their writeback may still be in flight.
-func (t *Tracker) KeepCached(ranges filedata.RangeSet) {
-	for _, pages := range ranges {
-		addBounded(&t.cached, pages)
-	}
-}
-
 func (t *Tracker) addCached(pages filedata.Range) {
 	addBounded(&t.cached, pages)
-	for _, evicted := range t.evictions {
+	for _, evicted := range slices.Concat(t.evictions, t.drains) {
 		evicted.Remove(pages.Start, pages.End)
 	}
 }
@@ -111,12 +119,20 @@ func addBounded(set *filedata.RangeSet, pages filedata.Range) {
 }
 
 // BeginEviction must run before the kernel is told to drop pages, and finish after it has done so. hadInodeLock says
-// whether the kernel's lock of the inode has excluded writes in between.
-func (t *Tracker) BeginEviction(pages filedata.Range) (finish func(hadInodeLock bool)) {
+// whether the kernel's lock of the inode has excluded writes in between. With needsDrain, a writeback that has begun
+// earlier can outlast the eviction.
+func (t *Tracker) BeginEviction(pages filedata.Range, needsDrain bool) (finish func(hadInodeLock bool)) {
 	evicted := &filedata.RangeSet{pages}
 	t.evictions = append(t.evictions, evicted)
 	return func(hadInodeLock bool) {
 		t.evictions = sliceedit.RemoveElement(t.evictions, evicted)
+		for _, next := range *evicted {
+			for _, dropped := range t.ListCached(next) {
+				if needsDrain {
+					addBounded(&t.undrained, dropped)
+				}
+			}
+		}
 		t.cached.RemoveAll(*evicted)
 		t.reread.RemoveAll(*evicted)
 		t.mayHaveEvictedWrite = t.mayHaveEvictedWrite || !hadInodeLock
@@ -124,6 +140,30 @@ func (t *Tracker) BeginEviction(pages filedata.Range) (finish func(hadInodeLock 
 			t.reread = nil
 		}
 	}
+}
+
+// BeginDrain must precede an eviction of pages, and finish follow the wait for their writebacks after that.
+func (t *Tracker) BeginDrain(pages filedata.Range) (finish func(isDrained bool)) {
+	drained := &filedata.RangeSet{pages}
+	t.drains = append(t.drains, drained)
+	return func(isDrained bool) {
+		if t.drains = sliceedit.RemoveElement(t.drains, drained); isDrained {
+			t.undrained.RemoveAll(*drained)
+		}
+	}
+}
+
+// MarkDiverged notes that pages lack the stores of another inode, until their next READ or the call of unmark.
+func (t *Tracker) MarkDiverged(pages filedata.RangeSet) (unmark func()) {
+	t.diverged = append(t.diverged, &pages)
+	return func() { t.diverged = sliceedit.RemoveElement(t.diverged, &pages) }
+}
+
+// HasDiverged reports whether one of pages has that mark.
+func (t *Tracker) HasDiverged(pages filedata.Range) bool {
+	return slices.ContainsFunc(t.diverged, func(diverged *filedata.RangeSet) bool {
+		return diverged.Overlaps(filedata.RangeSet{pages})
+	})
 }
 
 // RecordWriteback notes that the mount has applied the writeback of pages with the FUSE request id requestID.

@@ -16,7 +16,7 @@ func makePages(first, limit int) filedata.Range {
 func TestEvictionKeepsPagesThatWereReadMeanwhile(t *testing.T) {
 	var tracker Tracker
 	tracker.RecordRead(makePages(0, 4))
-	finish := tracker.BeginEviction(makePages(0, 3))
+	finish := tracker.BeginEviction(makePages(0, 3), false)
 	require.Equal(t, filedata.RangeSet{makePages(0, 4)}, tracker.ListCached(makePages(0, 9)))
 	tracker.RecordRead(makePages(1, 2))
 	finish(true)
@@ -66,7 +66,7 @@ func TestOnlyTheFirstWriteAfterAnUnlockedEvictionCanBeMissed(t *testing.T) {
 	written := filedata.RangeSet{{Start: 5, End: 9}}
 	for hadInodeLock, expected := range map[bool]filedata.RangeSet{true: nil, false: written} {
 		var tracker Tracker
-		finish := tracker.BeginEviction(makePages(0, 1))
+		finish := tracker.BeginEviction(makePages(0, 1), false)
 		tracker.RecordRead(makePages(0, 1))
 		finish(hadInodeLock)
 		require.Equal(t, expected, tracker.RecordWrite(written))
@@ -81,7 +81,28 @@ func TestLaterWritebackSupersedesAWrite(t *testing.T) {
 	tracker.RecordWriteback(14, makePages(1, 2))
 	require.Equal(t, filedata.RangeSet{makePages(0, 1), makePages(2, 3)}, tracker.ListUnapplied(12, makePages(0, 3)))
 
-	tracker.BeginEviction(makePages(0, 3))(false)
+	tracker.BeginEviction(makePages(0, 3), false)(false)
 	tracker.RecordRead(makePages(1, 2))
 	require.Equal(t, filedata.RangeSet{makePages(0, 3)}, tracker.ListUnapplied(12, makePages(0, 3)))
+}
+
+func TestEvictedPagesStayUnreleasedUntilTheirDrain(t *testing.T) {
+	var tracker Tracker
+	allPages := makePages(0, 9)
+	tracker.RecordRead(makePages(0, 4))
+	finishDrain := tracker.BeginDrain(allPages)
+	tracker.BeginEviction(allPages, true)(false)
+	require.Empty(t, tracker.ListCached(allPages))
+	finishDrain(false)
+	require.Equal(t, filedata.RangeSet{makePages(0, 4)}, tracker.ListUnreleased(allPages))
+
+	tracker.RecordMissing(makePages(0, 1))
+	require.Equal(t, filedata.RangeSet{makePages(1, 4)}, tracker.ListUnreleased(allPages))
+
+	// A page that is read and evicted again during a drain can have a later writeback.
+	finishDrain = tracker.BeginDrain(allPages)
+	tracker.RecordRead(makePages(2, 3))
+	tracker.BeginEviction(allPages, true)(false)
+	finishDrain(true)
+	require.Equal(t, filedata.RangeSet{makePages(2, 3)}, tracker.ListUnreleased(allPages))
 }

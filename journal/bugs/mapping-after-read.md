@@ -1,0 +1,29 @@
+# A mapping uses a page that a read call has just cached
+
+- **Found by** reading.
+- **Symptom.** An `O_RDWR` open precedes another's mapping, in one process or after a hand-off. It calls `read` on a page to which the
+  other has stored, and its own mapping uses that page within about 1 ms. The mapping shows the bytes that `read` has returned.
+- **Cause.** A read call keeps its version, and leaves its page in the cache until the mount evicts it.
+- **Stores are now an error.** An increment in that page undid the other's store silently. The mount now compares such a page with the
+  mapped working copy, and refuses its writeback if they differ. `msync` or `close` then gives `EIO`
+  (`TestOpensThatPrecedeAMapping/IncrementAfterAReadUndoesNoStore`). An equal page needs no error: a later store by the sibling first evicts it.
+- **Loads remain.**
+
+## Proof of impossibility
+
+Take two runs that are equal up to the reply to the READ. In the first, the program only reads. It has read other pages before, so it must
+get the old bytes, or it would mix two versions (`EarlierReaderKeepsItsVersionBesideStores`). In the second it then maps the page and loads from it.
+The mount must give both the same reply, and then cannot act before that load. By the sources of Linux 6.1 and 6.12:
+
+1. The open is buffered, because it may be mapped: `fuse_file_mmap` refuses `MAP_SHARED` with `FOPEN_DIRECT_IO` before Linux 6.6. The reply
+   to OPEN fixes that flag. So the read goes through `filemap_read`, which copies only from a page that is up to date.
+2. `fuse_readpages_end` and `fuse_do_readpage` mark the page as up to date in the inode's cache after any successful reply. No flag of the reply prevents that.
+3. The rest of `filemap_read` sends no request. Nor does `fuse_file_mmap`. `filemap_map_pages` and `filemap_fault` map a page that is up to date without one.
+4. The mount's only means is `fuse_reverse_inval_inode`. If it starts before the reply, `invalidate_inode_pages2_range` waits for the page's lock,
+   and then races with the program, because a fault takes that lock too and `folio_unlock` does not hand it over. If it wins
+   before `filemap_get_pages` has a reference to the page, the read sends another READ, and the argument repeats.
+
+So the load can be neither corrected nor refused. Only the read can be refused, which would fail the first run, a correct program.
+
+`FUSE_DIRECT_IO_ALLOW_MMAP` removes step 1 from Linux 6.6. A read then caches nothing. It is a second code path for some kernels, which
+[one-inode-one-byte-sequence](../one-inode-one-byte-sequence.md) has removed. A shared directory has no such page on any kernel.
