@@ -35,3 +35,7 @@ bytes, and its next append would land at m. Its next call may be that append, or
 its own, because its working copy has another size. Two appenders could share one, but its `i_rwsem` is held throughout a write, and `inode_lock`
 is not killable. An append that waits out an outage would then block another job's append beyond a `SIGKILL`, which breaks the promise that a killed
 process exits by its deadline. A shared directory makes that trade.
+
+A second model checked these parts against Linux 6.12. A holds for concurrent appends and for a paused or disconnected mount. It does not
+cover a save that has returned before the append on connected mounts, which a notification could precede. B holds through page faults; with
+`FOPEN_DIRECT_IO`, `sendfile` does send a READ. B and C show that a right offset would break another promise, not that no reply exists.

@@ -43,3 +43,6 @@ the end.
 **A `sendfile` or `splice` that starts at or beyond the old size,** as for a file that was empty at the open. `filemap_splice_read` returns 0
 without a request. Only a notification before the other mount's save returns could change that, and a cut link or a paused mount loses
 it. The result is right for the version of the open.
+
+A second model checked the table and this paragraph against Linux 6.12. Both hold for a descriptor that uses the page cache. With
+`FOPEN_DIRECT_IO`, `fuse_splice_read` sends a READ, but 6.1 has no such path, and refuses shared mappings with that flag.
