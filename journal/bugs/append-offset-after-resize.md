@@ -20,6 +20,10 @@ can neither correct it nor fail its query. It is right only if `i_size` is right
 one append ends at n + 2k. No lease or earlier notification helps, because neither mount knew of a call before both kernels had read the size. A size
 query before the write has the same race. The only possible error is to fail one of the writes, which breaks the promise that concurrent appends all succeed.
 
+That does not cover a save which has returned before the append began, between connected mounts: a notice could precede the append. It is not built,
+because it would still give no offset that a program can use. Only its save fixes where an append lands, and any other mount's save until then
+moves it, after `ftell` has returned. The notice would also make each append wait for every other appending mount, and for 1 s if one is paused.
+
 **B. An `O_RDWR` appender, beside its mount's unsaved change of size, or beside a saved truncation of bytes that it has read.** Its version has n
 bytes, and its next append would land at m. Its next call may be that append, or a `sendfile` or page fault, and the mount cannot know which.
 
