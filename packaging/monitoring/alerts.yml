@@ -98,6 +98,11 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations: { summary: The cluster holds no backup from the last two days. }
+      - alert: VulcanMirrorLagging
+        expr: max by (job) (vulcan_meta_mirror_lag_seconds) > 2 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "A mirror lacks the snapshots of two days. Run 'vulcan mirror status'." }
       - alert: VulcanCertificateExpiring
         expr: vulcan_certificate_expiry_timestamp_seconds - time() < 60 * 86400
         labels: { severity: warning }

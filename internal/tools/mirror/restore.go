@@ -1,0 +1,69 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"path"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
+)
+
+// minResumedBlockBytes is the length from which asking the cluster for a block costs little beside its download.
+const minResumedBlockBytes = 1 << 20
+
+// FindNewestRoot returns the newest selected snapshot. It never substitutes an older one for an unreadable record.
+func FindNewestRoot(ctx context.Context, target Target, selector Selector) (Root, error) {
+	roots, err := ListRoots(ctx, target)
+	if err == nil {
+		roots, err = selector.selectRoots(roots)
+	}
+	if err == nil {
+		err = checkSinglePath(roots)
+	}
+	if err != nil {
+		return Root{}, err
+	}
+	newest := roots[len(roots)-1]
+	if newest.Err != nil {
+		return Root{}, fmt.Errorf("%w; select an older snapshot with --snapshot", newest.Err)
+	}
+	return newest, nil
+}
+
+// RestoreRoot copies root to destination, which must be absent or the empty root directory.
+// It downloads no large block that the cluster has, so a repeated restore resumes. reportProgress may be nil.
+func RestoreRoot(
+	ctx context.Context, target Target, root Root, cluster *client.Client, destination string,
+	reportProgress func(Totals),
+) (client.CopyResult, error) {
+	if err := cluster.MkdirAll(ctx, path.Dir(path.Join("/", destination)), 0o755); err != nil {
+		return client.CopyResult{}, err
+	}
+	blocks, stored := clientcore.Get(cluster).Blocks, progressCounter{report: reportProgress}
+	permits := make(chan struct{}, transferParallelism)
+	storeBlock := func(ctx context.Context, hash block.Hash, length int, epoch ids.Epoch) error {
+		permits <- struct{}{}
+		defer func() { <-permits }()
+		defer stored.addBlock(length)
+		if length >= minResumedBlockBytes && blocks.CheckCopies(ctx, []block.Hash{hash})[0] &&
+			blocks.Stamp(ctx, hash, length, epoch) == nil {
+			return nil
+		}
+		reference := &snapshotpb.BlockReference{Hash: hash[:], Length: uint32(length)}
+		data, err := targetReader{target}.ReadBlock(ctx, reference)
+		if err != nil {
+			return err
+		}
+		defer bufpool.Put(data)
+		return blocks.Put(ctx, hash, data, epoch)
+	}
+	source := snapshot.Source{ReadNode: NewNodeReader(target), StoreBlock: storeBlock}
+	result, err := clientcore.RestoreSnapshot(ctx, cluster, source, root.Snapshot, destination)
+	return result.(client.CopyResult), err
+}

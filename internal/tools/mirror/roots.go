@@ -1,0 +1,183 @@
+// Package mirror copies snapshots to an off-site target, and verifies, restores and deletes them there.
+//
+// S2: every block below a recorded root is at the target. A push records a root after its blocks, and
+// omits only blocks below another recorded root or that it has found at the target. Pruning deletes
+// roots before blocks, and never runs beside a push.
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
+)
+
+const (
+	rootPrefix = "root-"
+	// transferParallelism is the number of concurrent requests to a target.
+	transferParallelism = 32
+)
+
+// Target is the part of target.Target that this package uses.
+type Target interface {
+	PutBlock(ctx context.Context, hash block.Hash, data []byte) error
+	GetBlock(ctx context.Context, hash block.Hash) ([]byte, error)
+	HasBlock(ctx context.Context, hash block.Hash) (bool, error)
+	ListBlocks(ctx context.Context) iter.Seq2[block.Hash, error]
+	DeleteBlock(ctx context.Context, hash block.Hash) error
+	DeleteTemporaryFiles(ctx context.Context) error
+	PutRecord(ctx context.Context, name string, data []byte) error
+	GetRecord(ctx context.Context, name string) ([]byte, error)
+	ListRecords(ctx context.Context) ([]string, error)
+	DeleteRecord(ctx context.Context, name string) error
+}
+
+// Root is a snapshot at a target.
+type Root struct {
+	// ID is the name of its record. IDs sort by the time of the snapshot.
+	ID string
+	// MirrorRoot is nil if Err is set. Its path is that of the newest root of its series.
+	*snapshotpb.MirrorRoot
+	// Err is the reason for which the record cannot be read.
+	Err error
+}
+
+func makeRootID(series uint64, snapshot *snapshotpb.Snapshot) string {
+	return fmt.Sprintf("%s%016x-%x", rootPrefix, snapshot.TimeNs, series)
+}
+
+// GetTime returns the instant of the snapshot.
+func (r Root) GetTime() time.Time { return time.Unix(0, r.GetSnapshot().GetTimeNs()) }
+
+func listRecords(ctx context.Context, target Target, prefix string) ([]string, error) {
+	names, err := target.ListRecords(ctx)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), err
+}
+
+// ListRoots returns the snapshots at target, oldest first.
+func ListRoots(ctx context.Context, target Target) ([]Root, error) {
+	names, err := listRecords(ctx, target, rootPrefix)
+	if err != nil {
+		return nil, err
+	}
+	roots := make([]Root, len(names))
+	var reads errgroup.Group
+	reads.SetLimit(transferParallelism)
+	for index, name := range names {
+		reads.Go(func() error {
+			roots[index] = readRoot(ctx, target, name)
+			return ctx.Err()
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	roots = slices.DeleteFunc(roots, func(root Root) bool { return errors.Is(root.Err, fs.ErrNotExist) })
+	newestPaths := make(map[string][]byte)
+	for _, root := range slices.Backward(roots) {
+		if root.Err == nil {
+			series := fmt.Sprint(root.ClusterId, "/", root.Series)
+			if newestPaths[series] == nil {
+				newestPaths[series] = root.Path
+			}
+			root.Path = newestPaths[series]
+		}
+	}
+	return roots, nil
+}
+
+func readRoot(ctx context.Context, target Target, id string) Root {
+	record := new(snapshotpb.MirrorRoot)
+	encoded, err := target.GetRecord(ctx, id)
+	if err == nil {
+		err = record.UnmarshalVT(encoded)
+	}
+	if err == nil && !record.Snapshot.GetRoot().IsDirectory() {
+		err = errors.New("it has no root directory")
+	}
+	if err != nil {
+		return Root{ID: id, Err: fmt.Errorf("the target's record %s cannot be read: %w", id, err)}
+	}
+	return Root{ID: id, MirrorRoot: record}
+}
+
+// Selector selects roots. An empty field matches all.
+type Selector struct {
+	Path string
+	// Name is the name of a snapshot or the ID of a root.
+	Name string
+}
+
+// selectRoots returns at least one root. Without a name, the result includes the unreadable roots, which may match.
+func (s Selector) selectRoots(roots []Root) ([]Root, error) {
+	var selected []Root
+	var readErr error
+	for _, root := range roots {
+		readErr = cmp.Or(readErr, root.Err)
+		hasName := s.Name == "" || s.Name == root.ID || s.Name == root.GetSnapshot().GetName()
+		if hasName && (s.Path == "" || root.Err != nil || string(root.Path) == path.Join("/", s.Path)) {
+			selected = append(selected, root)
+		}
+	}
+	if len(selected) > 0 {
+		return selected, nil
+	}
+	description := "the target has no snapshot"
+	if s.Name != "" {
+		description += fmt.Sprintf(" %q", s.Name)
+	}
+	if s.Path != "" {
+		description += fmt.Sprintf(" of %q", s.Path)
+	}
+	return nil, errors.Join(errors.New(description), readErr)
+}
+
+// checkSinglePath returns an error if roots are snapshots of several directories.
+func checkSinglePath(roots []Root) error {
+	var paths []string
+	for _, root := range roots {
+		if root.Err == nil && !slices.Contains(paths, string(root.Path)) {
+			paths = append(paths, string(root.Path))
+		}
+	}
+	if len(paths) > 1 {
+		return fmt.Errorf("the target has such snapshots of the directories %q; select one with --path", paths)
+	}
+	return nil
+}
+
+// targetReader implements snapshottree.Reader.
+type targetReader struct{ target Target }
+
+func (r targetReader) ReadBlock(ctx context.Context, reference *snapshotpb.BlockReference) ([]byte, error) {
+	hash, err := block.HashFromBytes(reference.Hash)
+	if err != nil {
+		return nil, err
+	}
+	data, err := r.target.GetBlock(ctx, hash)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		// Callers of a restore would take a wrapped ENOENT for a path of the cluster.
+		return nil, fmt.Errorf("the target is incomplete: it lacks block %s", hash)
+	case err == nil && len(data) != int(reference.Length):
+		return nil, fmt.Errorf("block %s has %d bytes at the target, expected %d", hash, len(data), reference.Length)
+	}
+	return data, err
+}
+
+// NewNodeReader reads the tree blocks at target.
+func NewNodeReader(target Target) snapshottree.NodeReader {
+	return snapshottree.NewNodeReader(targetReader{target})
+}
