@@ -14,4 +14,6 @@ the newest meta page of its version. Sharing the writer's pages is not possible,
 **Cost.** The reader still sees no commit after its open. A thread that has the data file open read-only can get `EROFS` for a
 writable environment.
 
-**Test.** `TestDatabases/ReadOnlyLMDBEnvironmentKeepsItsCommits`.
+[read-only-lmdb](read-only-lmdb.md) has since limited this to readers that cannot share a writer's pages.
+
+**Test.** `TestReadOnlyLMDBEnvironments/LMDBReaderOnAnotherMountKeepsItsVersion`.

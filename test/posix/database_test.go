@@ -22,8 +22,6 @@ func TestDatabases(t *testing.T) {
 		testTwoWALConnectionsOfOneProcessKeepAllRows,
 		testRefusedWALConnectionLaterSeesEachCommit,
 		testWALReaderWithoutWritePermissionMissesNoCommit,
-		testReadOnlyLMDBEnvironmentKeepsItsCommits,
-		testReadOnlyLMDBEnvironmentSeesEachCommitInASharedDirectory,
 		testConcurrentBerkeleyWritersKeepAllRecords,
 		testTDBDatabaseExcludesASecondMount,
 		testBerkeleyEnvironmentWaitsForAnotherMount,
@@ -156,15 +154,6 @@ os._exit(0)
 	require.Equal(t, "1\n", countRows())
 }
 
-func testReadOnlyLMDBEnvironmentKeepsItsCommits(t *testing.T, f fixture) {
-	expectOutcome(t, "read-only-lmdb", "3", "2", countLMDBEntriesAfterThirdCommit(t, f))
-}
-
-func testReadOnlyLMDBEnvironmentSeesEachCommitInASharedDirectory(t *testing.T, f fixture) {
-	f.markShared(t)
-	require.Equal(t, "3", countLMDBEntriesAfterThirdCommit(t, f))
-}
-
 func testConcurrentBerkeleyWritersKeepAllRecords(t *testing.T, f fixture) {
 	requirePrograms(t, "db5.3_load")
 	runShell(t, f.a, `db5.3_recover -e -h .
@@ -175,32 +164,6 @@ func testConcurrentBerkeleyWritersKeepAllRecords(t *testing.T, f fixture) {
 			wait
 		done`)
 	require.Equal(t, "8\n", runShell(t, f.b, `db5.3_dump -p data.db | grep -c '^ key'`))
-}
-
-// countLMDBEntriesAfterThirdCommit uses an environment with MDB_RDONLY that was opened after the second commit.
-func countLMDBEntriesAfterThirdCommit(t *testing.T, f fixture) string {
-	requirePrograms(t, "mdb_load")
-	reader := startSteppedProgram(t, f.a, `
-lmdb, environment = ctypes.CDLL("liblmdb.so.0"), ctypes.c_void_p()
-def commit_key(key):
-    subprocess.run(["mdb_load", "-T", "."], input=key + b"\nvalue\n", check=True)
-def send_entry_count():
-    transaction, statistics = ctypes.c_void_p(), (ctypes.c_size_t * 5)()
-    assert lmdb.mdb_txn_begin(environment, None, MDB_RDONLY, ctypes.byref(transaction)) == 0
-    assert lmdb.mdb_stat(transaction, MAIN_DBI, statistics) == 0
-    lmdb.mdb_txn_abort(transaction)
-    send_line(statistics[4])
-MDB_RDONLY, MAIN_DBI = 0x20000, 1
-commit_key(b"first")
-commit_key(b"second")
-assert lmdb.mdb_env_create(ctypes.byref(environment)) == 0
-assert lmdb.mdb_env_open(environment, b".", MDB_RDONLY, 0o644) == 0
-send_entry_count()
-commit_key(b"third")
-send_entry_count()
-`)
-	reader.requireLine("2")
-	return reader.readLine()
 }
 
 func testTDBDatabaseExcludesASecondMount(t *testing.T, f fixture) {

@@ -44,17 +44,17 @@ func testEndOfASharedLockPublishesNoRewrite(t *testing.T, f fixture) {
 }
 
 func testLMDBWriterOpensBesideReadersWithoutLocks(t *testing.T, f fixture) {
-	saveFile(t, f.a+"/data.mdb", strings.Repeat("\x00", 16)+"\xde\xc0\xef\xbe")
+	saveFile(t, f.a+"/samples", strings.Repeat("\x00", 16)+"\xde\xc0\xef\xbe")
 	for range 2 {
 		program := startSteppedProgram(t, f.a, `
 def open_lock_file():
     try:
-        os.close(os.open("lock.mdb", os.O_RDWR | os.O_CREAT))
+        os.close(os.open("samples-lock", os.O_RDWR | os.O_CREAT))
         return "opened"
     except OSError as error:
         return error.strerror
 for _ in range(2):
-    descriptor = os.open("data.mdb", os.O_RDONLY)
+    descriptor = os.open("samples", os.O_RDONLY)
     send_line(open_lock_file())
     assert ctypes.CDLL(None).mmap(None, 20, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, None) != -1
     send_line(open_lock_file())

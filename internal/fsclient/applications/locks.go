@@ -29,16 +29,16 @@ type LockRule struct {
 	MinBytes uint64
 	// IsVolatile is set if the file has no durable data, and each user keeps a lock on it for as long as it maps it.
 	IsVolatile bool
-	matches    func(name string, lock *namespacepb.Lock) bool
+	// IsInitializedUnderLock is set if a user that fails to get the exclusive lock takes a shared one, and then
+	// relies on the file's bytes.
+	IsInitializedUnderLock bool
+	matches                func(name string, lock *namespacepb.Lock) bool
 }
 
 var lockRules = []LockRule{
 	{IsVolatile: true, matches: IsSQLiteIndexLock},
 	// LMDB's first user stores the magic number under an exclusive lock, whose conversion to a shared lock saves it.
-	{Magic: LMDBLockMagic, IsVolatile: true, matches: func(name string, lock *namespacepb.Lock) bool {
-		_, isLockFile := FindLMDBDataName(name)
-		return isLockFile && lock.End == 0
-	}},
+	{Magic: LMDBLockMagic, IsVolatile: true, IsInitializedUnderLock: true, matches: isLMDBUserLock},
 	{Magic: TDBMagic, MinBytes: 168, matches: func(_ string, lock *namespacepb.Lock) bool {
 		return lock.Start == lock.End && lock.Start < SQLiteDatabaseLockStart
 	}},
@@ -52,6 +52,11 @@ func FindLockRule(name string, lock *namespacepb.Lock) *LockRule {
 		}
 	}
 	return nil
+}
+
+func isLMDBUserLock(name string, lock *namespacepb.Lock) bool {
+	_, isLockFile := FindLMDBDataName(name)
+	return isLockFile && lock.End == 0
 }
 
 // IsSQLiteIndexLock reports whether lock on a file called name is one that SQLite takes on an index.

@@ -73,6 +73,12 @@ func FindLMDBDataName(name string) (dataName string, isFound bool) {
 	return strings.CutSuffix(name, lmdbLockSuffix)
 }
 
+// hasLMDBDataSuffix reports whether name is usual for a data file. Only such a name justifies a read of the magic
+// number at each open.
+func hasLMDBDataSuffix(name string) bool {
+	return strings.HasSuffix(name, ".mdb") && name != lmdbLockName || strings.HasSuffix(name, ".lmdb")
+}
+
 // FindEarlierName returns the name of the file that a database opens before it opens name.
 func FindEarlierName(name string, isWritable bool) (earlierName string, isFound bool) {
 	if name == lmdbDataName {

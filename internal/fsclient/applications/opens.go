@@ -29,8 +29,10 @@ type Evidence interface {
 	HasMagic(magic Magic) bool
 	// IsSiblingOpen reports whether the mount has name in the directory of the file open.
 	IsSiblingOpen(name string) bool
-	// HasClaimedSibling reports whether the opener's process has made the mount claim the file in that directory whose
-	// name is prefix followed by suffix. It does no I/O.
+	// IsSiblingClaimed reports whether the mount has claimed the file in that directory whose name is prefix followed
+	// by suffix. It does no I/O.
+	IsSiblingClaimed(prefix, suffix string) bool
+	// HasClaimedSibling is IsSiblingClaimed for a file that the opener's process has open.
 	HasClaimedSibling(prefix, suffix string) bool
 	// IsPostgresProcess reports whether the opener belongs to a PostgreSQL server.
 	IsPostgresProcess() bool
@@ -41,6 +43,8 @@ type Open struct {
 	Evidence
 	Name                string
 	IsInSharedDirectory bool
+	// CannotJoinWriters is set for a reader on a read-only mount, or through an overlay.
+	CannotJoinWriters bool
 	// AccessMode is O_RDONLY, O_WRONLY or O_RDWR.
 	AccessMode int
 	// IsUpdate is set for a read-write or synchronous open that neither truncates nor appends.
@@ -67,12 +71,19 @@ var openRules = []struct {
 	}},
 	// LMDB's lock file, and then its data file.
 	{SharedAfterLock, func(o Open) bool {
-		return o.IsUpdate &&
-			(o.Name == lmdbLockName || strings.HasSuffix(o.Name, lmdbLockSuffix) && o.HasMagic(LMDBLockMagic))
+		dataName, isLockFile := FindLMDBDataName(o.Name)
+		return o.IsUpdate && isLockFile && (o.Name == lmdbLockName ||
+			hasLMDBDataSuffix(dataName) && o.IsSiblingOpen(dataName) || o.HasMagic(LMDBLockMagic))
 	}},
 	{SharedWithoutClaim, func(o Open) bool {
 		return o.IsUpdate && (o.Name == lmdbDataName && o.HasClaimedSibling(lmdbLockName, "") ||
 			o.HasClaimedSibling(o.Name, lmdbLockSuffix))
+	}},
+	// LMDB with MDB_RDONLY opens the data file first, and expects later commits in its mapping.
+	{SharedWithoutClaim, func(o Open) bool {
+		return o.AccessMode == syscall.O_RDONLY && !o.CannotJoinWriters &&
+			(o.Name == lmdbDataName && o.IsSiblingClaimed(lmdbLockName, "") ||
+				o.IsSiblingClaimed(o.Name, lmdbLockSuffix) || hasLMDBDataSuffix(o.Name) && o.HasMagic(LMDBDataMagic))
 	}},
 	// TDB. Its LockRule finds the databases with other names.
 	{SharedAfterLock, func(o Open) bool {

@@ -35,6 +35,10 @@ func (siblingEvidence) HasMagic(Magic) bool              { return false }
 func (siblingEvidence) IsPostgresProcess() bool          { return false }
 func (e siblingEvidence) IsSiblingOpen(name string) bool { return name == string(e) }
 
+func (e siblingEvidence) IsSiblingClaimed(prefix, suffix string) bool {
+	return e.HasClaimedSibling(prefix, suffix)
+}
+
 func (e siblingEvidence) HasClaimedSibling(prefix, suffix string) bool {
 	return prefix+suffix == string(e)
 }

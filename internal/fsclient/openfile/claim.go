@@ -148,8 +148,11 @@ func (c *lockCall) claimVolatileFile(ctx context.Context) error {
 			return err
 		}
 	}
+	if rule.IsInitializedUnderLock && c.handle.wasRefusedClaim && c.Lock.Type == namespacepb.LockType_LOCK_TYPE_SHARED {
+		return syscall.ENOLCK // The other mount may have ended its claim since, and left an outdated file.
+	}
 	isNew, err := f.acquireClaim(ctx)
-	if err != nil {
+	if c.handle.wasRefusedClaim = err != nil; err != nil {
 		return err
 	}
 	f.mu.Lock()

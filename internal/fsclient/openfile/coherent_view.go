@@ -56,7 +56,7 @@ func (v *View) isCoherentLocked() bool { return v.kind == CoherentView }
 func (v *View) acceptsCoherentOpensLocked() bool {
 	w := v.mapping.copy
 	keepsVersion := func(h *Handle) bool { return h.sharing != applications.SharedAfterLock }
-	return w == nil || w.isCurrentLocked() ||
+	return w == nil || w.isCurrentLocked() || w.local.Load() != nil ||
 		w.checkSavableLocked() == nil && !w.status.Dirty && !slices.ContainsFunc(v.handles, keepsVersion)
 }
 

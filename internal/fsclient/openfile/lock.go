@@ -58,6 +58,9 @@ func (h *Handle) runLockCall(ctx context.Context, request LockRequest) error {
 		h.file.table.lockHolders.Registry.RemoveWriter(fencedHandle{h})
 	}
 	h.recordUser(request.Thread)
+	if local := h.findLocalLockFile(); local != nil && request.Lock.Class == namespacepb.LockClass_LOCK_CLASS_FCNTL {
+		return h.setLocalLock(ctx, local, request)
+	}
 	call := h.beginLockCall(ctx, request)
 	if request.Lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK {
 		return call.saveAndUnlock(ctx)
@@ -75,6 +78,15 @@ func (h *Handle) runLockCall(ctx context.Context, request LockRequest) error {
 // GetConflictingLock returns a lock that conflicts with lock, or nil (F_GETLK). It waits for the unlocks of
 // announced closes. A mount also waits for CloseDelay, because nothing announces the Close after munmap.
 func (f *File) GetConflictingLock(ctx context.Context, lock *namespacepb.Lock) (*namespacepb.Lock, error) {
+	local := evaluate(f, func() *localLockFile {
+		if !f.hasCoherentHandlesLocked() {
+			return nil
+		}
+		return f.sharing.view.mapping.copy.local.Load()
+	})
+	if local != nil && lock.Class == namespacepb.LockClass_LOCK_CLASS_FCNTL {
+		return local.locks.FindConflict(lock), nil
+	}
 	wait := CloseDelay
 	if f.table.cache == nil {
 		wait = 0

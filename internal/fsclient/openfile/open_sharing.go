@@ -16,7 +16,8 @@ func (f *File) ChooseSharing(ctx context.Context, request OpenRequest) applicati
 			return f.hasOptionalMagic(ctx, magic)
 		}},
 		Name: f.getEntry().name, AccessMode: request.Flags & syscall.O_ACCMODE,
-		IsUpdate: needsUpdateView(request.Flags),
+		IsUpdate:          needsUpdateView(request.Flags),
+		CannotJoinWriters: request.IsMountReadOnly || request.AcceptsReservedView,
 	}
 	f.mu.Lock()
 	open.IsInSharedDirectory = f.sharing.isInSharedDirectory
@@ -44,16 +45,27 @@ func (e openEvidence) HasMagic(magic applications.Magic) bool { return e.hasMagi
 
 func (e openEvidence) IsSiblingOpen(name string) bool { return len(e.file.listOpenSiblings(name)) > 0 }
 
-func (e openEvidence) HasClaimedSibling(prefix, suffix string) bool {
+// findClaimedSibling returns nil if the mount has claimed no such file.
+func (e openEvidence) findClaimedSibling(prefix, suffix string) *File {
 	claimed := &e.file.table.claimedFiles
 	if claimed.count.Load() == 0 {
+		return nil
+	}
+	value, _ := claimed.Load(directoryEntry{e.file.getEntry().directory, prefix + suffix})
+	sibling, _ := value.(*File)
+	return sibling
+}
+
+func (e openEvidence) IsSiblingClaimed(prefix, suffix string) bool {
+	return e.findClaimedSibling(prefix, suffix) != nil
+}
+
+func (e openEvidence) HasClaimedSibling(prefix, suffix string) bool {
+	sibling := e.findClaimedSibling(prefix, suffix)
+	if sibling == nil {
 		return false
 	}
-	value, isClaimed := claimed.Load(directoryEntry{e.file.getEntry().directory, prefix + suffix})
-	if !isClaimed {
-		return false
-	}
-	sibling, process := value.(*File), procfs.FindProcess(e.thread)
+	process := procfs.FindProcess(e.thread)
 	return evaluate(sibling, func() bool {
 		return slices.ContainsFunc(sibling.handles, func(h *Handle) bool { return h.openerProcess == process })
 	})
