@@ -93,11 +93,20 @@ func (p *steppedProgram) requireLine(expected string) {
 	require.Equal(p.t, expected, p.readLine())
 }
 
-// waitUntilBlockedInMount waits until a thread of the process sleeps for a FUSE reply or a page's writeback.
+// mountWaitPattern matches the kernel functions that sleep for a FUSE reply or a page's writeback.
+const mountWaitPattern = `request_wait_answer|fuse_|folio_wait`
+
+// waitUntilBlockedInMount waits until a thread of the process sleeps in such a function.
 func waitUntilBlockedInMount(t *testing.T, processID int) {
 	t.Helper()
-	blockingFunction := regexp.MustCompile(`request_wait_answer|fuse_|folio_wait`)
-	waitUntil(t, "the process waits for its mount", func() bool {
+	waitUntilBlocked(t, processID, mountWaitPattern)
+}
+
+// waitUntilBlocked waits until a thread of the process sleeps in a kernel function that matches pattern.
+func waitUntilBlocked(t *testing.T, processID int, pattern string) {
+	t.Helper()
+	blockingFunction := regexp.MustCompile(pattern)
+	waitUntil(t, "the process sleeps in "+pattern, func() bool {
 		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/wchan", processID))
 		return slices.ContainsFunc(paths, func(path string) bool {
 			function, _ := os.ReadFile(path) // The thread may have exited.
