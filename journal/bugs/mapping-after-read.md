@@ -27,3 +27,6 @@ So the load can be neither corrected nor refused. Only the read can be refused, 
 
 `FUSE_DIRECT_IO_ALLOW_MMAP` removes step 1 from Linux 6.6. A read then caches nothing. It is a second code path for some kernels, which
 [one-inode-one-byte-sequence](../one-inode-one-byte-sequence.md) has removed. A shared directory has no such page on any kernel.
+
+**Checked** by a second model against `fuse_file_mmap` and `fuse_readpages_end` of both kernels. The proof holds for Linux 6.1. From 6.6 the
+remaining case follows from the decision to keep one code path, and is not impossible.

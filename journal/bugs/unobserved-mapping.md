@@ -21,3 +21,6 @@ rewriters, which must produce whole versions. The mount cannot tell the runs apa
 
 So both runs get the same replies. An error at the second open or its write would fail the two rewriters. An error at the access would fail
 the second run, which is correct, and also a `read` by a rewriter, because the same permission hides which call has caused a READ.
+
+**Checked** by a second model against `fuse_file_mmap`, `S_NOATIME`, and the callers of `mapping_deny_writable` and `mapping_writably_mapped` in
+`fs/fuse` and `mm` of both kernels. The proof holds.
