@@ -50,7 +50,7 @@ Wrong guesses:
   because the dentry had moved. `wasAncestor` remembers the former parent.
 - Trusting the name in a LOOKUP. On Linux 6.1, one run found the old path 6 times after a rename. There and on 6.12, `fuse_lookup_init` keeps a pointer
   to `d_name`, so a request that is queued during the move arrives with the new name. We took that as the cause, without a trace. `findMoveDuringLookup`
-  compares such a request with the caller's path. An uninspected call can still follow the old name during the move, or detach the mounts.
+  compares such a request with the caller's path. An uninspected call that may have been changed in that way gets `EINTR`.
 - Two exchanged directories wait for each other's names. One now moves to a hidden name first.
 - If a rename restores the old name during a move, the child process and a LOOKUP of that name wait for each other for 5 s. Without mounts, the LOOKUP
   now stops waiting after 50 ms. With the same rule for mounts, one mount vanished in about 5,000 renames at 40 to 70 per second, beside 4 readers.
@@ -93,4 +93,23 @@ This covers a mount that is attached between the scan and `d_invalidate`, during
 4. `d_set_mounted` refuses the mount only once `d_invalidate` has unhashed the dentry. An earlier one succeeds, and `d_invalidate` detaches it.
 
 The runs with and without that mount are the same up to the reply. Only `ENOMEM` for every such denial would keep the mount.
-The proof does not cover remote renames, for which the mount could move every dentry instead of dropping it.
+
+The same holds for every call that `canDeferError` excludes, and for a name that must stay secret: its true error needs `d_invalidate`.
+
+## Concurrent mounts and remote renames
+
+A mount that follows the scan needs a descriptor, or a `mount` call that has already looked up the path. So a renamed directory now also moves if
+it has an open file or directory below it, or if a call that keeps a reference has passed through it (`mayGetMounts`).
+
+A scan could also miss a mount during a move: it compares paths, and the kernel changes them at an unknown time after the reply. That is the likely cause of
+the mount that vanished above. Now a move records whether it has mounts, and every scan that overlaps it counts them at both paths (`mayHideMounts`).
+
+### Proof of impossibility
+
+This covers a mount that is attached during a LOOKUP of the old name by a call that `canOutlastMove` excludes, or that `canDeferError` refuses.
+
+1. `mkdir`, `rename` and `O_CREAT` hold the parent's `i_rwsem` exclusively during the LOOKUP. A move needs that lock: `lookup_slow` takes it for a
+   new name in the same directory, and `__d_unalias` tries it for another. So the dentry cannot move before the reply. An uninspected call may be one of those.
+2. The other calls, such as `O_PATH`, can return without a further request, so after a reply with the old node they would succeed on the old name.
+3. The true result therefore needs `d_invalidate`, and steps 2 to 4 above apply. The mount replies `EINTR` if its scan finds a mount. To give that to every
+   such call would fail `mkdir` of any name that another mount has renamed.

@@ -38,3 +38,12 @@ Checked against Linux's source by a second model.
 `resolveDirectory` follows the links of an argument, and reads those of its own mount from the metadata service. A timeout gives `EBUSY`.
 That alone failed its test, because a link in the path of a `stat` replaces the last examined file. A thread that has examined a link is now always checked.
 Programs without such an argument or without a `stat` remain.
+
+## Proof of impossibility for a program with the argument
+
+This covers a program that has the source as an argument, but whose last `stat` is not that of the destination. Compare two programs with the same
+command line, `program /A/file`, which make the same calls up to `unlink("/B/file")`. One intends to remove the file, as a script does that deletes
+an outdated output by a relative path (`RemovalsThatAreNoMovesSucceed`). The other then opens `/A/file` to copy it. Up to the UNLINK, both mounts and
+`/proc` show the same, and `do_unlinkat` returns only after the reply. The removal must be durable by then, and linearizable, so the later open must
+give `ENOENT`. No reply is right for both. An error for both would refuse every removal through one mount by a program that names the file through another.
+The mount accepts that only after the `stat` with which `mv` and `cp` compare the two files, because there the kernel's `st_dev` has misled the program.

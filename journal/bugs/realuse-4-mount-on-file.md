@@ -36,3 +36,15 @@ The lookup now gives `ENOMEM` and logs the file, and the test expects that. A bl
 A second model tested that change, and found three faults, which `TestFileMounts` covers. `umount` itself got `ENOMEM`. A bind mount of
 `/x/config` on `/config` in a `chroot` on another file system counted as a cover of its source. A mount that remained only in a copy of its
 namespace was still detached. Still open: a mount that an uninspected call makes, or one through a descriptor without `O_PATH`.
+
+Those two are fixed. `do_loopback`, `do_add_mount` and `do_move_mount` accept only a target in the caller's own namespace (`check_mnt`), and a descriptor keeps the
+mount of its open. So each open, and each LOOKUP by an uninspected call, records its namespace unless that is the mount's own. Before a change of
+node, the mount reads the tables of those namespaces and polls its own. For a namespace that has ended, one later scan of all processes serves
+all of its files. The cost is one `readlink` per open. `MountThroughAFileDescriptorSurvivesAnOutsideWriter` tests it.
+
+## Proof of impossibility for an invisible mount
+
+This covers a mount in a namespace of which the mount's `/proc` shows no process. `mount` sends the same LOOKUP as `stat`, or none, and no request
+or notification reports `d_mountpoint`: `fuse_reverse_inval_entry` tests it only after `d_invalidate` has detached the mounts. So the runs with and
+without the mount are the same. By the first proof, a new version needs a new dentry. Only `ENOMEM` for every rewrite of a file that such a caller has
+looked up would keep the mount.

@@ -14,7 +14,11 @@ func TestDirectoryMovedByAnotherMount(t *testing.T) {
 		testBindMountsBelowExchangedDirectories,
 		testBindMountSurvivesRenamesBesideLookups,
 		testMountThroughAnOldDescriptorSurvivesARename,
+		testDescriptorOfARenamedDirectoryStaysAMountTarget,
 		testParentOfAMovedWorkingDirectory,
+		testParentAfterACallThatEndsAtTheFormerParent,
+		testParentInOpenat2,
+		testParentInAnUninspectedCall,
 		testChangeThroughTheParentOfAMovedWorkingDirectory,
 		testMovedWorkingDirectorySparesItsFormerParent,
 		testParentOfARenamedOrRemovedWorkingDirectory,
@@ -73,6 +77,21 @@ MS_BIND = 4096
 assert ctypes.CDLL(None).mount(b".", b"/proc/self/fd/3", None, MS_BIND, None) == 0`)
 }
 
+// Such a mount can also be attached between a scan of the mount tables and the reply that drops the old name.
+func testDescriptorOfARenamedDirectoryStaysAMountTarget(t *testing.T, f fixture) {
+	for _, flags := range []string{"O_RDONLY", "O_PATH"} {
+		f := newFixture(t, f.Cluster)
+		runInMountNamespace(t, t.TempDir(), `touch marker; mkdir -p "$1/old/target"; python3 -c "$3" "$1" "$2"`, f.a, f.b, `
+import ctypes, os, sys
+MS_BIND = 4096
+descriptor = os.open(sys.argv[1] + "/old/target", os.`+flags+`)
+os.rename(sys.argv[2] + "/old", sys.argv[2] + "/new")
+assert not os.path.exists(sys.argv[1] + "/old")
+assert ctypes.CDLL(None).mount(b".", b"/proc/self/fd/%d" % descriptor, None, MS_BIND, None) == 0
+assert os.path.exists(sys.argv[1] + "/new/target/marker")`)
+	}
+}
+
 // moveWorkingDirectoryScript moves the shell's working directory from old to new through the mount $1.
 const moveWorkingDirectoryScript = `
 	mkdir -p old/job/child new; echo old > old/settings; echo new > new/settings; ln -s ../settings old/job/link
@@ -95,6 +114,45 @@ func testParentOfAMovedWorkingDirectory(t *testing.T, f fixture) {
 			require.Equal(t, "new\n", runShell(t, f.a, moveWorkingDirectoryScript+firstUse, f.b))
 		})
 	}
+}
+
+func testParentAfterACallThatEndsAtTheFormerParent(t *testing.T, f fixture) {
+	for _, call := range []string{"os.mkdir(former)", "os.open(former, os.O_PATH)", "os.open(former, os.O_WRONLY)"} {
+		f := newFixture(t, f.Cluster)
+		require.Equal(t, "new\n", runShell(t, f.a, moveWorkingDirectoryScript+`python3 -Ic "$2" "$3"`, f.b, `
+import contextlib, os, sys
+former = sys.argv[1] + "/old"
+with contextlib.suppress(FileExistsError, IsADirectoryError):
+    `+call+`
+print(open("../settings").read(), end="")`, f.a), call)
+	}
+}
+
+func testParentInOpenat2(t *testing.T, f fixture) {
+	require.Equal(t, "new\n", runShell(t, f.a, moveWorkingDirectoryScript+`python3 -Ic "$2"`, f.b, `
+import ctypes, os
+SYS_OPENAT2, AT_FDCWD = 437, -100
+descriptor = ctypes.CDLL(None).syscall(SYS_OPENAT2, AT_FDCWD, b"../settings", bytes(24), ctypes.c_size_t(24))
+print(os.read(descriptor, 100).decode(), end="")`))
+}
+
+// The script submits one IORING_OP_OPENAT. The offsets are those of io_uring_params and io_uring_sqe.
+func testParentInAnUninspectedCall(t *testing.T, f fixture) {
+	require.Equal(t, "new\n", runShell(t, f.a, moveWorkingDirectoryScript+`python3 -Ic "$2"`, f.b, `
+import ctypes, errno, mmap, os, struct
+SYS_SETUP, SYS_ENTER, OP_OPENAT, AT_FDCWD, GETEVENTS = 425, 426, 18, -100, 1
+libc, path = ctypes.CDLL(None), ctypes.create_string_buffer(b"../settings")
+result = -errno.ESTALE
+while result == -errno.ESTALE:
+    parameters = ctypes.create_string_buffer(120)
+    ring = libc.syscall(SYS_SETUP, 1, parameters)
+    (tail_offset,), (completion_offset,) = (struct.unpack_from("I", parameters, offset) for offset in (44, 100))
+    queues, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
+    struct.pack_into("BBHiQQ", entries, 0, OP_OPENAT, 0, 0, AT_FDCWD, 0, ctypes.addressof(path))
+    struct.pack_into("I", queues, tail_offset, 1)
+    assert libc.syscall(SYS_ENTER, ring, 1, 1, GETEVENTS, None, 0) == 1
+    (result,) = struct.unpack_from("i", queues, completion_offset + 8)
+print(os.read(result, 100).decode(), end="")`))
 }
 
 // The kernel cannot move the directory while the call holds its former parent's lock.

@@ -25,6 +25,11 @@ type fileDentry struct {
 	node *kernelNode
 	// namespaces may have mounted something on the dentry. The slice is immutable.
 	namespaces []procfs.MountNamespace
+	// openers is immutable too. hasUnlistedOpeners is set if it has lost an element.
+	openers            []openerNamespace
+	hasUnlistedOpeners bool
+	// isUnconfirmed is set if a CREATE or RENAME has made the dentry, and no LOOKUP has returned it since.
+	isUnconfirmed bool
 }
 
 // readDeviceNumber returns the device number of the mount at path. It sends no request.
@@ -49,6 +54,15 @@ func (i *inode) findDentryIndex(at dentryKey) int {
 	return slices.IndexFunc(i.dentries, func(dentry fileDentry) bool { return dentry.dentryKey == at })
 }
 
+// findMounter returns the mount namespace of thread if its call may change the mounts on a file, or else nil.
+func findMounter(thread threadID, call systemcall.Call) *procfs.MountNamespace {
+	// cp and mv probe their destination with O_PATH|O_DIRECTORY, which the kernel refuses for a file.
+	if flags, _ := call.GetOpenFlags(); call.MayPrepareMount() && flags&unix.O_DIRECTORY == 0 || call.IsUnmount() {
+		return new(procfs.ReadMountNamespace(thread))
+	}
+	return nil
+}
+
 // recordDentry notes that the kernel receives n at a dentry key. mounter is nil unless the caller may
 // mount something there. The caller holds inode.mu.
 func (fs *fileSystem) recordDentry(n *kernelNode, at dentryKey, mounter *procfs.MountNamespace) {
@@ -59,11 +73,12 @@ func (fs *fileSystem) recordDentry(n *kernelNode, at dentryKey, mounter *procfs.
 	}
 	dentry := &i.dentries[index]
 	if dentry.node != n {
-		if dentry.namespaces != nil {
+		if dentry.namespaces != nil || dentry.openers != nil {
 			fs.coveredFiles.removeValue(at, dentry.node)
 		}
-		dentry.node, dentry.namespaces = n, nil
+		*dentry = fileDentry{dentryKey: at, node: n}
 	}
+	dentry.isUnconfirmed = false
 	if mounter != nil {
 		n.mayBeBound = true
 		fs.coveredFiles.replace(at, n)
@@ -72,6 +87,20 @@ func (fs *fileSystem) recordDentry(n *kernelNode, at dentryKey, mounter *procfs.
 		})
 		dentry.namespaces = append(others[max(len(others)+1-maxDentryNamespaceCount, 0):], *mounter)
 	}
+}
+
+// recordCreatedDentry is recordDentry for a CREATE.
+func (fs *fileSystem) recordCreatedDentry(n *kernelNode, at dentryKey) {
+	fs.recordDentry(n, at, nil)
+	n.inode.dentries[n.inode.findDentryIndex(at)].isUnconfirmed = true
+}
+
+// getConfirmedNode returns the node of the dentry if a LOOKUP has returned it, or nil.
+func (d fileDentry) getConfirmedNode() *kernelNode {
+	if d.isUnconfirmed {
+		return nil
+	}
+	return d.node
 }
 
 // mustKeepNode reports whether a LOOKUP by thread, which has selected another view of the given kind,
@@ -83,18 +112,16 @@ func (fs *fileSystem) recordDentry(n *kernelNode, at dentryKey, mounter *procfs.
 func (fs *fileSystem) mustKeepNode(
 	dentry fileDentry, thread threadID, call systemcall.Call, kind openfile.ViewKind,
 ) (bool, error) {
-	device, err := readDeviceNumber(fs.getRootPath())
+	device, err := fs.getDevice()
 	if err != nil {
 		return false, nil // The mount is detached.
 	}
 	path := dentry.getPath()
+	coverage := procfs.ReadMountNamespace(thread).FindCoverage(device, path, call.ReadWalkStart)
 	hasMount := func(namespace procfs.MountNamespace) bool {
 		return namespace.FindCoverage(device, path, call.ReadWalkStart) != procfs.NotCovered
 	}
-	coverage := procfs.ReadMountNamespace(thread).FindCoverage(device, path, call.ReadWalkStart)
-	// A copy of a namespace inherits its mounts without a request, so only hasMounts finds those.
-	if coverage == procfs.NotCovered && (len(dentry.namespaces) == 0 ||
-		!slices.ContainsFunc(dentry.namespaces, hasMount) && !fs.hasMounts(dentry.dentryKey)) {
+	if coverage == procfs.NotCovered && !slices.ContainsFunc(dentry.namespaces, hasMount) && !fs.isCovered(dentry) {
 		return false, nil
 	}
 	isReadOnly := kind == openfile.SharedView || kind == openfile.AnchorView

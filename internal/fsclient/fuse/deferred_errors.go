@@ -35,7 +35,7 @@ func (fs *fileSystem) canDeferError(header *fuse.InHeader, call systemcall.Call,
 	// At a mount point the walk leaves this file system. /proc/PID/root leads into the user's other namespaces.
 	isOwnProcess := func(process threadID) bool { return procfs.IsOwnedBy(process, header.Uid) }
 	return !slices.Contains(procfs.ListOwnMountPoints(device, threadID(header.Pid)), at.getPath()) &&
-		!slices.Contains(procfs.ListMountPoints(device, isOwnProcess), at.getPath())
+		!slices.Contains(procfs.ScanMounts(device, isOwnProcess).MountPoints, at.getPath())
 }
 
 // deferError answers a LOOKUP by call with directory, and makes the call's requests for it fail with status.

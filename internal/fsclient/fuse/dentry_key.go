@@ -46,8 +46,12 @@ func (fs *fileSystem) selectDirectoryNode(i *inode, at dentryKey) *kernelNode {
 
 // setDentryKey records where the kernel has the directory n. The caller holds inode.mu.
 func (fs *fileSystem) setDentryKey(n *kernelNode, at dentryKey) {
-	if n.dentryKey.Swap(&at) != nil && n.inode.use.mayBeEntered.Load() {
+	hasMoved := n.dentryKey.Swap(&at) != nil
+	if hasMoved && n.inode.use.mayBeEntered.Load() {
 		n.recordEntering()
+	}
+	if hasMoved && n.inode.use.mayBeMountTarget.Load() {
+		n.recordMountTarget()
 	}
 	at.parent.hasSubdirectory.Store(true)
 	fs.directoryNodes.replace(at, n)

@@ -49,8 +49,11 @@ type dentryMove struct {
 	startTime time.Time
 	// followsFailure is set if the previous move from the same dentry key has failed.
 	followsFailure bool
-	// finished is closed once err and endRequestID are set.
+	// hasMounts is set if something was mounted on or below node at startTime.
+	hasMounts bool
+	// finished is closed once err, endTime and endRequestID are set.
 	finished chan struct{}
+	endTime  time.Time
 	err      error
 	// replyTime precedes the kernel's move. It is nil before that.
 	replyTime atomic.Pointer[time.Time]
@@ -102,6 +105,35 @@ func (m *dentryMoves) wasAncestor(directory *kernelNode, ancestry []*kernelNode,
 		lowerLevels := slices.Index(ancestry, move.node)
 		upperLevels := slices.Index(former.parent.listAncestry(), directory)
 		if lowerLevels >= 0 && upperLevels >= 0 && lowerLevels+1+upperLevels == levelCount {
+			return true
+		}
+	}
+	return false
+}
+
+// hasLeftDuring reports whether a node of ancestry may have been below directory when the kernel sent requestID.
+func (m *dentryMoves) hasLeftDuring(requestID uint64, directory *kernelNode, ancestry []*kernelNode) bool {
+	for former, move := range m.byFormerKey.All {
+		if move.mayFollow(requestID) && slices.Contains(ancestry, move.node) &&
+			slices.Contains(former.parent.listAncestry(), directory) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHideMounts reports whether a move with mounts may have crossed a dentry key during a scan that began at
+// scanTime. Such a scan can read the mount tables before the move, and compare them with the path after it.
+func (m *dentryMoves) mayHideMounts(at dentryKey, scanTime time.Time) bool {
+	if m.byFormerKey.size.Load() == 0 {
+		return false
+	}
+	overlaps := func(other *dentryKey) bool {
+		return mountpoint.IsWithin(other.getPath(), at.getPath()) || mountpoint.IsWithin(at.getPath(), other.getPath())
+	}
+	for former, move := range m.byFormerKey.All {
+		if move.hasMounts && (!move.isFinished() || !move.endTime.Before(scanTime)) &&
+			(overlaps(&former) || overlaps(move.node.dentryKey.Load())) {
 			return true
 		}
 	}
@@ -169,9 +201,10 @@ func (m *dentryMoves) isMovingThrough(directory *kernelNode, path string) bool {
 
 // startMove begins to move the dentry of directory from former to its current path, unless that is in progress.
 func (fs *fileSystem) startMove(directory *kernelNode, former dentryKey) *dentryMove {
+	hasMounts := fs.hasMounts(former)
 	fs.moves.mu.Lock()
 	defer fs.moves.mu.Unlock()
-	move := &dentryMove{node: directory, startTime: time.Now(), finished: make(chan struct{})}
+	move := &dentryMove{node: directory, startTime: time.Now(), hasMounts: hasMounts, finished: make(chan struct{})}
 	if previous := fs.moves.findMove(former); previous != nil && previous.node == directory {
 		if !previous.isFinished() {
 			return previous
@@ -189,6 +222,7 @@ func (fs *fileSystem) startMove(directory *kernelNode, former dentryKey) *dentry
 				"former_path", former.getPath(), "error", move.err)
 		}
 		move.endRequestID.CompareAndSwap(math.MaxUint64, fs.moves.lastHelperRequestID.Load())
+		move.endTime = time.Now()
 	}()
 	return move
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // If the LOOKUP of a name that the kernel remembers returns another node, or any error but ENOMEM and EINTR, the
@@ -24,7 +25,8 @@ func (fs *fileSystem) keepDentry(
 	header *fuse.InHeader, at dentryKey, status fuse.Status, out *fuse.EntryOut,
 ) fuse.Status {
 	directory := fs.directoryNodes.get(at)
-	if directory == nil && fs.coveredFiles.get(at) == nil && fs.moves.findMove(at) == nil {
+	if directory == nil && fs.coveredFiles.get(at) == nil && fs.moves.findMove(at) == nil &&
+		!procfs.IsOwnMountPointName(at.name) {
 		return status
 	}
 	fs.requests.EnsureReader()
@@ -58,7 +60,9 @@ func (fs *fileSystem) keepDentry(
 func (fs *fileSystem) moveDisplacedDirectory(
 	ctx *requestContext, header *fuse.InHeader, at dentryKey, state metaclient.State, readErr error, out *fuse.EntryOut,
 ) (_ fuse.Status, isAnswered bool) {
-	if former, move := fs.findMoveDuringLookup(ctx, at); move != nil {
+	if former, move := fs.findMoveDuringLookup(ctx, at); move != nil && former.parent == nil {
+		return fuse.EINTR, true
+	} else if move != nil {
 		return fs.replyAfterMove(ctx, header, former, move, move.startTime, out)
 	}
 	if readErr != nil && !errors.Is(readErr, syscall.ENOENT) {
@@ -72,7 +76,8 @@ func (fs *fileSystem) moveDisplacedDirectory(
 		case errors.Is(err, syscall.ENOENT): // A local rmdir detaches the mounts of other namespaces too.
 		case err != nil:
 			return fs.toStatus(err), true
-		case fs.hasMounts(at) || fs.hasWorkingDirectory(directory):
+		case fs.hasMounts(at) || fs.hasWorkingDirectory(directory) ||
+			fs.mayGetMounts(directory) && canOutlastMove(systemcall.Wait(int(ctx.thread)), at.name):
 			return fs.replyAfterMove(ctx, header, at, fs.startMove(directory, at), ctx.startTime, out)
 		}
 	}
@@ -86,8 +91,14 @@ func (fs *fileSystem) moveDisplacedDirectory(
 	return fuse.OK, false
 }
 
+// canOutlastMove reports whether call can wait for the move of the directory name, and then be made to walk again.
+func canOutlastMove(call systemcall.Call, name string) bool {
+	return !call.MayLockParentOf(name) && call.NeedsRequestToSucceed() && !call.MayEndAtDirectory(name)
+}
+
 // findMoveDuringLookup returns the move that has changed the name of a LOOKUP, and the dentry key that its caller
 // meant, or nil. Older kernels copy the name from the dentry only when the mount reads the request.
+// The dentry key is zero if the caller may have meant either name.
 func (fs *fileSystem) findMoveDuringLookup(ctx *requestContext, at dentryKey) (dentryKey, *dentryMove) {
 	if fs.moves.byFormerKey.size.Load() == 0 {
 		return dentryKey{}, nil
@@ -97,8 +108,13 @@ func (fs *fileSystem) findMoveDuringLookup(ctx *requestContext, at dentryKey) (d
 			at.parent != former.parent && at != *move.node.dentryKey.Load() {
 			continue
 		}
+		call := systemcall.Wait(int(ctx.thread))
+		if call.HasUnknownPaths() && at.name != former.name && at.name == move.node.dentryKey.Load().name &&
+			fs.moves.findHelperNode(ctx.thread) == nil {
+			return dentryKey{}, move
+		}
 		var names []string
-		for _, walk := range systemcall.Wait(int(ctx.thread)).ReadWalks() {
+		for _, walk := range call.ReadWalks() {
 			names = append(names, strings.Split(walk.Path, "/")...)
 		}
 		if slices.Contains(names, former.name) && !slices.Contains(names, at.name) {

@@ -16,6 +16,8 @@ import (
 type directoryUse struct {
 	// mayBeEntered is set once a process may have called chdir on or below the directory.
 	mayBeEntered atomic.Bool
+	// mayBeMountTarget is set once a call may have kept a reference on or below the directory without an open request.
+	mayBeMountTarget atomic.Bool
 }
 
 // recordEntering notes that a working directory may be on or below the directory n from now on.
@@ -25,6 +27,37 @@ func (n *kernelNode) recordEntering() {
 	}
 }
 
+// recordMountTarget notes that something may be mounted on or below the directory n from now on, without a request.
+func (n *kernelNode) recordMountTarget() {
+	for _, ancestor := range n.listAncestry() {
+		ancestor.inode.use.mayBeMountTarget.Store(true)
+	}
+}
+
+// mayGetMounts reports whether a process may have a descriptor on or below directory, or be mounting there.
+// Such a mount can follow any scan.
+func (fs *fileSystem) mayGetMounts(directory *kernelNode) bool {
+	if directory.inode.use.mayBeMountTarget.Load() {
+		return true
+	}
+	for _, handle := range fs.directoryHandles.All {
+		if slices.Contains(handle.node.listAncestry(), directory) {
+			return true
+		}
+	}
+	for _, handle := range fs.fileHandles.All {
+		for _, n := range fs.listNodes(handle.GetInode()) {
+			n.inode.mu.Lock()
+			parent := n.lastEntry.parent
+			n.inode.mu.Unlock()
+			if parent != nil && slices.Contains(parent.listAncestry(), directory) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // hasMounts reports whether something is mounted on or below a dentry key, in any visible mount namespace.
 func (fs *fileSystem) hasMounts(at dentryKey) bool {
 	device, err := fs.getDevice()
@@ -32,8 +65,12 @@ func (fs *fileSystem) hasMounts(at dentryKey) bool {
 		return false
 	}
 	path := at.getPath()
-	isWithinPath := func(mountPoint string) bool { return mountpoint.IsWithin(mountPoint, path) }
-	return slices.ContainsFunc(procfs.ListMountPoints(device, func(threadID) bool { return true }), isWithinPath)
+	scan := procfs.ScanMounts(device, func(threadID) bool { return true })
+	fs.lastMountScan.Store(scan)
+	isWithinPath := func(mountPoint string) bool {
+		return mountpoint.IsWithin(mountPoint, path) || mountpoint.IsWithin(mountPoint, at.getPath())
+	}
+	return slices.ContainsFunc(scan.MountPoints, isWithinPath) || fs.moves.mayHideMounts(at, scan.StartTime)
 }
 
 // listWorkingDirectories returns inode numbers that include all visible working directories on or below directory.

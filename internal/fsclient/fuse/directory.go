@@ -16,6 +16,7 @@ import (
 
 // directoryHandle holds one whole listing. An offset is the number of preceding entries.
 type directoryHandle struct {
+	node *kernelNode
 	// call is nil unless a request of package mountcall was submitted through this handle.
 	call atomic.Pointer[mountCall]
 
@@ -71,7 +72,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 		return fs.toStatus(err)
 	}
 	out.Fh = fs.lastID.Add(1)
-	fs.directoryHandles.add(out.Fh, &directoryHandle{})
+	fs.directoryHandles.add(out.Fh, &directoryHandle{node: n})
 	return fuse.OK
 }
 

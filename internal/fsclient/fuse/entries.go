@@ -185,6 +185,9 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	fs.prepareRemovalRetry(threadID(input.Pid), destination, expectedDirectory, err)
 	if err == nil {
 		fs.mirrorRename(source, destination, isExchange)
+		for _, id := range [...]nodeID{previous.lookupNode, previous.earlierNode} {
+			fs.moveFileDentry(fs.nodes.get(id), source, destination)
+		}
 		if !isExchange {
 			fs.recordRemovedName(ids.Inode(result.Replaced.GetInode()))
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -42,7 +41,7 @@ func (fs *fileSystem) lookUpName(
 	}
 	fs.threads.dropAbandonedRetry(ctx.thread)
 	caller := fs.getCaller(header)
-	depth, err := fs.checkParentComponents(ctx, at.name)
+	descent, err := fs.checkParentComponents(ctx, at.name)
 	if err != nil {
 		return fs.toStatus(err)
 	}
@@ -56,7 +55,7 @@ func (fs *fileSystem) lookUpName(
 	if err == nil && read.state.IsDirectory() {
 		err = fs.checkSearchBeforeDot(ctx, header, at, read.state.Attributes)
 	} else if err == nil {
-		err = fs.checkLinkTarget(ctx, at.name, string(read.state.SymlinkTarget), depth)
+		err = fs.checkLinkTarget(ctx, at.name, string(read.state.SymlinkTarget), descent.depth)
 	}
 	if err != nil {
 		return fs.toStatus(err)
@@ -78,6 +77,10 @@ func (fs *fileSystem) lookUpName(
 		return fs.toStatus(err)
 	}
 	n := fs.nodes.get(nodeID(out.NodeId))
+	if n.view != nil && call.MayKeepReference() {
+		at.parent.recordMountTarget()
+		fs.recordOpener(n, ctx.thread)
+	}
 	if n.view != nil {
 		fs.recordFileRead(ctx.thread, n, read)
 		fs.prefetchSiblingStates(ctx, at.parent.inode, state)
@@ -85,7 +88,7 @@ func (fs *fileSystem) lookUpName(
 	}
 	if state.IsDirectory() {
 		fs.prepareNextLookups(ctx, caller, n)
-		fs.recordDescent(ctx, n, depth+1)
+		fs.recordDescent(ctx, n, at.name, descent)
 		fs.clearDeferredError(deferredErrorKey{ctx.thread, n.id})
 	}
 	return fuse.OK
@@ -120,7 +123,8 @@ func (fs *fileSystem) replyWithEntry(
 	if state.Attributes.GetType() == syscall.S_IFREG {
 		dentry := fs.findFileDentry(state.GetInode(), at)
 		var kind openfile.ViewKind
-		if view, kind, err = fs.selectViewForCall(ctx, thread, call, tracked, at, state, dentry.node); err != nil {
+		view, kind, err = fs.selectViewForCall(ctx, thread, call, tracked, at, state, dentry.getConfirmedNode())
+		if err != nil {
 			return err
 		}
 		if dentry.node != nil && dentry.node.view != view {
@@ -131,11 +135,7 @@ func (fs *fileSystem) replyWithEntry(
 			}
 		}
 	}
-	var mounter *procfs.MountNamespace
-	// cp and mv probe their destination with O_PATH|O_DIRECTORY, which the kernel refuses for a file.
-	if flags, _ := call.GetOpenFlags(); call.MayPrepareMount() && flags&syscall.O_DIRECTORY == 0 {
-		mounter = new(procfs.ReadMountNamespace(thread))
-	}
+	mounter := findMounter(thread, call)
 	i := fs.lockInode(state)
 	defer i.mu.Unlock()
 	var n *kernelNode

@@ -106,7 +106,7 @@ func (fs *fileSystem) removeIfUnused(n *kernelNode) {
 	}
 	i.nodes = sliceedit.RemoveElement(i.nodes, n)
 	i.dentries = slices.DeleteFunc(i.dentries, func(dentry fileDentry) bool {
-		if n.mayBeBound {
+		if dentry.namespaces != nil || dentry.openers != nil {
 			fs.coveredFiles.removeValue(dentry.dentryKey, n)
 		}
 		return dentry.node == n

@@ -107,7 +107,9 @@ func (fs *fileSystem) invalidateUnusedEntries(nodes []*kernelNode, maxCount int)
 		at := n.lastEntry
 		isUnused := at.parent != nil && !n.mayBeBound && (n.view == nil || !n.view.HasHandles())
 		n.inode.mu.Unlock()
-		if isUnused && fs.directoryNodes.get(at) == nil && fs.coveredFiles.get(at) == nil &&
+		dentry := fs.findFileDentry(n.inode.number, at)
+		if isUnused && fs.directoryNodes.get(at) == nil && cmp.Or(fs.coveredFiles.get(at), n) == n &&
+			(dentry.node == nil || !fs.isCovered(dentry)) &&
 			fs.kernel.EntryNotify(uint64(at.parent.id), at.name).Ok() {
 			count++
 		}

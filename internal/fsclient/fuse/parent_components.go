@@ -11,40 +11,12 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // The kernel resolves ".." from its own dentries, without a request, also after another mount has moved a working
 // directory. The first request after such a component finds it in the caller's path. If it has led to the wrong
 // directory, the mount moves the dentry and replies ESTALE, after which the kernel repeats the walk.
-
-// descent is a thread's latest series of LOOKUPs, each in the directory that the previous one has returned.
-type descent struct {
-	end     nodeID
-	depth   int
-	endTime time.Time
-}
-
-// takeDescentDepth returns how many entries above the node of a request its caller has just looked up.
-func (fs *fileSystem) takeDescentDepth(ctx *requestContext) int {
-	tracked := fs.threads.get(ctx.thread)
-	last := tracked.descent
-	if last.end == 0 {
-		return 0
-	}
-	tracked.descent = descent{}
-	fs.threads.set(ctx.thread, tracked)
-	if last.end != ctx.node.id || ctx.startTime.Sub(last.endTime) > maxLookupAge {
-		return 0
-	}
-	return last.depth
-}
-
-// recordDescent notes that the LOOKUP ctx returns directory.
-func (fs *fileSystem) recordDescent(ctx *requestContext, directory *kernelNode, depth int) {
-	tracked := fs.threads.get(ctx.thread)
-	tracked.descent = descent{directory.id, depth, time.Now()}
-	fs.threads.set(ctx.thread, tracked)
-}
 
 // splitParentLevels returns by how many levels a path without symbolic links rises above its start, and the name
 // that follows, if any.
@@ -59,35 +31,73 @@ func splitParentLevels(walkedPath string) (levelCount int, nextName string) {
 }
 
 // checkParentComponents returns ESTALE if the caller has reached the node of a request through ".." components
-// that lead to another directory now. name is that of a LOOKUP, or "". It also returns the result of takeDescentDepth.
-func (fs *fileSystem) checkParentComponents(ctx *requestContext, name string) (depth int, _ error) {
+// that lead to another directory now. name is that of a LOOKUP, or "". It also returns the request's descent.
+func (fs *fileSystem) checkParentComponents(ctx *requestContext, name string) (descent, error) {
 	if !ctx.node.inode.isDirectory() {
-		return 0, nil
+		return descent{}, nil
 	}
-	if depth = fs.takeDescentDepth(ctx); depth > 0 || !ctx.node.hasSubdirectory.Load() {
-		return depth, nil
+	current := fs.takeDescent(ctx, name)
+	if current.depth > 0 || !ctx.node.hasSubdirectory.Load() {
+		return current, nil
 	}
-	call := systemcall.Wait(int(ctx.thread))
-	for _, walk := range call.ReadWalks() {
+	if current = inspectDescent(ctx.thread); current.call.HasUnknownPaths() {
+		return current, fs.checkWorkingDirectory(ctx)
+	}
+	for _, walk := range current.walks {
 		levelCount, nextName := splitParentLevels(walk.Path)
 		if levelCount == 0 || nextName != name {
 			continue
 		}
-		start := walk.ReadStart()
-		if device, _ := fs.getDevice(); start.Device != device { // After an error, no walk starts on this mount.
-			continue
-		}
-		for _, n := range fs.listNodes(ids.Inode(start.Inode)) {
+		for _, n := range fs.listStartNodes(walk.ReadStart()) {
 			if ancestry := n.listAncestry(); len(ancestry) > levelCount && ancestry[levelCount] == ctx.node {
-				if err := fs.checkAncestry(ctx, ancestry[:levelCount+1], !call.MayLockParentOf(name)); err != nil {
-					return 0, err
+				if err := fs.checkAncestry(ctx, ancestry[:levelCount+1], getMoveWait(current.call, name)); err != nil {
+					return current, err
 				}
 			} else if fs.moves.wasAncestor(ctx.node, ancestry, levelCount) {
-				return 0, syscall.ESTALE // The dentry has moved during the walk.
+				return current, syscall.ESTALE // The dentry has moved during the walk.
 			}
 		}
 	}
-	return 0, nil
+	return current, nil
+}
+
+func (fs *fileSystem) listStartNodes(start procfs.WalkStart) []*kernelNode {
+	if device, _ := fs.getDevice(); start.Device != device { // After an error, no walk starts on this mount.
+		return nil
+	}
+	return fs.listNodes(ids.Inode(start.Inode))
+}
+
+// checkWorkingDirectory is checkParentComponents for a call with unknown paths. It assumes that the caller has
+// reached the node from its working directory, whenever that is possible.
+func (fs *fileSystem) checkWorkingDirectory(ctx *requestContext) error {
+	if ctx.thread == 0 || !ctx.node.inode.use.mayBeEntered.Load() && !fs.options.KernelPermissions {
+		return nil
+	}
+	tracked := fs.threads.get(ctx.thread)
+	wasRefused := tracked.staleParent == ctx.node.id
+	tracked.staleParent = 0
+	defer func() { fs.threads.set(ctx.thread, tracked) }()
+	for _, n := range fs.listStartNodes(procfs.ReadWorkingDirectory(ctx.thread)) {
+		ancestry := n.listAncestry()
+		if levelCount := slices.Index(ancestry, ctx.node); levelCount >= 0 {
+			if err := fs.checkAncestry(ctx, ancestry[:levelCount+1], deadlockCheckInterval); err != nil {
+				tracked.staleParent = ctx.node.id
+				return err
+			}
+		} else if wasRefused || fs.moves.hasLeftDuring(ctx.id, ctx.node, ancestry) {
+			return syscall.ESTALE // The kernel repeats a failed revalidation in the same parent.
+		}
+	}
+	return nil
+}
+
+// getMoveWait returns how long the LOOKUP of name by call can wait for a move.
+func getMoveWait(call systemcall.Call, name string) time.Duration {
+	if call.MayLockParentOf(name) {
+		return 0
+	}
+	return moveTimeout
 }
 
 // checkLinkTarget is checkParentComponents for the target of a symbolic link that a LOOKUP has found at name.
@@ -102,7 +112,7 @@ func (fs *fileSystem) checkLinkTarget(ctx *requestContext, name, target string, 
 		return nil
 	}
 	// The kernel has not followed the link yet, so a successful move needs no second walk.
-	err := fs.checkAncestry(ctx, ancestry, !systemcall.Wait(int(ctx.thread)).MayLockParentOf(name))
+	err := fs.checkAncestry(ctx, ancestry, getMoveWait(systemcall.Wait(int(ctx.thread)), name))
 	if errors.Is(err, syscall.ESTALE) && len(fs.listMovedDirectories(ctx, ctx.node.listAncestry())) == 0 {
 		return nil
 	}
@@ -110,8 +120,8 @@ func (fs *fileSystem) checkLinkTarget(ctx *requestContext, name, target string, 
 }
 
 // checkAncestry returns ESTALE unless the last node of ancestry is still that many levels above the first.
-// It starts to move the outdated dentries, and waits for that if canWait is set.
-func (fs *fileSystem) checkAncestry(ctx context.Context, ancestry []*kernelNode, canWait bool) error {
+// It starts to move the outdated dentries, and waits up to maxWait for that.
+func (fs *fileSystem) checkAncestry(ctx context.Context, ancestry []*kernelNode, maxWait time.Duration) error {
 	moved := fs.listMovedDirectories(ctx, ancestry)
 	if len(moved) == 0 {
 		return nil
@@ -129,8 +139,10 @@ func (fs *fileSystem) checkAncestry(ctx context.Context, ancestry []*kernelNode,
 		return nil
 	}
 	for _, n := range moved {
-		if move := fs.startMove(n, *n.dentryKey.Load()); canWait {
-			fs.moves.waitForSuccess(ctx, move, dentryKey{}) // After a failure, the repeated walk gets ESTALE too.
+		if move := fs.startMove(n, *n.dentryKey.Load()); maxWait > 0 {
+			waitContext, cancel := context.WithTimeout(ctx, maxWait)
+			fs.moves.waitForSuccess(waitContext, move, dentryKey{}) // A failure gives the next walk ESTALE too.
+			cancel()
 		}
 	}
 	return syscall.ESTALE

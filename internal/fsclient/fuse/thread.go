@@ -59,6 +59,8 @@ type threadState struct {
 	lastEntry, earlierEntry foundEntry
 	entryTime               time.Time
 	descent                 descent
+	// staleParent is the directory for which checkWorkingDirectory has refused the last request, or 0.
+	staleParent nodeID
 	// request is set when an OPEN, RENAME or RMDIR is answered with ESTALE, which
 	// makes the kernel repeat the path walk and the request once.
 	request nodeRequest

@@ -70,6 +70,11 @@ func ReadWalkStart(directoryLink, relativePath string) WalkStart {
 	return WalkStart{device, status.Ino, int(status.Mnt_id), directory, path.Join(directory, relativePath)}
 }
 
+// ReadWorkingDirectory describes the working directory of thread.
+func ReadWorkingDirectory(thread ThreadID) WalkStart {
+	return ReadWalkStart(fmt.Sprintf("/proc/%d/cwd", thread), ".")
+}
+
 // skipsMount reports whether the walk reaches target beneath mount, because it starts in the tree that mount hides.
 func (s WalkStart) skipsMount(mount *mountinfo.Info, target string) bool {
 	return mount.Parent == s.mountID && target == s.target && strings.HasPrefix(s.directory+"/", mount.Mountpoint+"/")
@@ -91,10 +96,10 @@ func mayHaveRootOn(thread ThreadID, device uint64) bool {
 // FindCoverage returns the known mounts on filePath, which is absolute within the file system
 // with the given device number. readStart describes the caller's path walk.
 func (n MountNamespace) FindCoverage(device uint64, filePath string, readStart func() WalkStart) Coverage {
-	member := n.findMember()
-	if !IsAvailable() || !MayBeMountPoint(member, path.Base(filePath)) {
+	if !IsAvailable() || n.IsOwn() && !IsOwnMountPointName(path.Base(filePath)) {
 		return NotCovered
 	}
+	member := n.findMember()
 	mounts := readMounts(member)
 	var isCovered, isExposed bool
 	for _, mount := range mounts {

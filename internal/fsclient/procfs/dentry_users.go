@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,13 +12,45 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ListMountPoints returns the entries of the file system device on which something is mounted, as paths from that
-// file system's root. It reads the mount namespaces of the visible processes that isSelected accepts.
-func ListMountPoints(device uint64, isSelected func(ThreadID) bool) (paths []string) {
-	for _, mounts := range ListMountTables(isSelected) {
-		paths = append(paths, selectMountPoints(mounts, device)...)
+// MountScan is the result of ScanMounts.
+type MountScan struct {
+	StartTime time.Time
+	// MountPoints has the entries on which something is mounted, as paths from the root of their file system.
+	MountPoints []string
+	// members has one process for the ID of each mount namespace.
+	members map[string]ThreadID
+}
+
+// ScanMounts reads the mounts on the file system device, in the mount namespaces of the visible processes that
+// isSelected accepts.
+func ScanMounts(device uint64, isSelected func(ThreadID) bool) *MountScan {
+	scan := &MountScan{StartTime: time.Now(), members: make(map[string]ThreadID)}
+	for process, mounts := range ListMountTables(isSelected) {
+		scan.members[ReadMountNamespace(process).ID] = process
+		scan.MountPoints = append(scan.MountPoints, selectMountPoints(mounts, device)...)
 	}
-	return paths
+	return scan
+}
+
+// MayHaveMounted reports false only if namespace, which existed at seenTime, has no mount on an entry called name,
+// and has left none in a copy when it ended. s is nil, or any earlier scan of all processes.
+func (s *MountScan) MayHaveMounted(namespace MountNamespace, seenTime time.Time, name string) bool {
+	hasName := func(mountPoint string) bool { return path.Base(mountPoint) == name }
+	if ReadMountNamespace(namespace.member) != namespace {
+		if s == nil || slices.ContainsFunc(s.MountPoints, hasName) {
+			return true
+		}
+		if namespace.member = s.members[namespace.ID]; namespace.member == 0 {
+			return !s.StartTime.After(seenTime) // A namespace that had ended by then has mounted nothing since.
+		}
+		if ReadMountNamespace(namespace.member) != namespace {
+			return true
+		}
+	}
+	mounts := readMounts(namespace.member)
+	return len(mounts) == 0 || slices.ContainsFunc(mounts, func(mount *mountinfo.Info) bool {
+		return hasName(mount.Mountpoint)
+	})
 }
 
 // ListMountTables returns each distinct mount table of the visible processes that isSelected accepts, by one of them.
@@ -42,7 +75,7 @@ func ListMountTables(isSelected func(ThreadID) bool) map[ThreadID][]*mountinfo.I
 	return tables
 }
 
-// ListOwnMountPoints is ListMountPoints for the mount namespace of thread.
+// ListOwnMountPoints is ScanMounts for the mount namespace of thread.
 func ListOwnMountPoints(device uint64, thread ThreadID) []string {
 	return selectMountPoints(readMounts(thread), device)
 }

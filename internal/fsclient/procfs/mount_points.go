@@ -23,8 +23,13 @@ var openMountTable = sync.OnceValues(func() (int, error) {
 
 // MayBeMountPoint reports false only if no mount point in the mount namespace of thread ends with name.
 func MayBeMountPoint(thread ThreadID, name string) bool {
+	return !SharesMountNamespace(thread) || IsOwnMountPointName(name)
+}
+
+// IsOwnMountPointName is MayBeMountPoint for this process.
+func IsOwnMountPointName(name string) bool {
 	descriptor, err := openMountTable()
-	if err != nil || !SharesMountNamespace(thread) {
+	if err != nil {
 		return true
 	}
 	mountPoints.Lock()

@@ -31,6 +31,7 @@ var i386Numbers = map[uint64]uint64{
 	378: unix.SYS_PREADV2, 379: unix.SYS_PWRITEV2, 383: unix.SYS_STATX, 412: unix.SYS_UTIMENSAT,
 	428: unix.SYS_OPEN_TREE, 429: unix.SYS_MOVE_MOUNT, 439: unix.SYS_FACCESSAT2,
 	431: unix.SYS_FSCONFIG, 437: unix.SYS_OPENAT2, 452: unix.SYS_FCHMODAT2,
+	52: unix.SYS_UMOUNT2, 341: unix.SYS_NAME_TO_HANDLE_AT, 426: unix.SYS_IO_URING_ENTER,
 }
 
 // x32Numbers is i386Numbers for the x32 calls whose numbers differ from the native ones in more than x32CallBit.

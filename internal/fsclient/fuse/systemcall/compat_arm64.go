@@ -29,6 +29,7 @@ var armNumbers = map[uint64]uint64{
 	392: unix.SYS_PREADV2, 393: unix.SYS_PWRITEV2, 397: unix.SYS_STATX, 412: unix.SYS_UTIMENSAT,
 	428: unix.SYS_OPEN_TREE, 429: unix.SYS_MOVE_MOUNT, 439: unix.SYS_FACCESSAT2,
 	431: unix.SYS_FSCONFIG, 437: unix.SYS_OPENAT2, 452: unix.SYS_FCHMODAT2,
+	52: unix.SYS_UMOUNT2, 370: unix.SYS_NAME_TO_HANDLE_AT, 426: unix.SYS_IO_URING_ENTER,
 }
 
 // translateToNative converts a call of a 32-bit ARM program.

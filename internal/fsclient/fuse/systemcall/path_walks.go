@@ -1,6 +1,7 @@
 package systemcall
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,8 +32,20 @@ type walkSignature struct {
 	hasDescriptors bool
 }
 
-// walkSignatures omits the calls that keep a reference without a request, such as mount and inotify_add_watch.
-var walkSignatures = make(map[uint64]walkSignature)
+var (
+	walkSignatures = make(map[uint64]walkSignature)
+	// referenceCalls can use a directory without a request for it. openat2 has its flags in memory.
+	referenceCalls = map[uint64]walkSignature{
+		unix.SYS_OPENAT2:           {changesEntry, []int{1}, true},
+		unix.SYS_MOUNT:             {sendsNoRequest, []int{0, 1}, false},
+		unix.SYS_UMOUNT2:           {sendsNoRequest, []int{0}, false},
+		unix.SYS_OPEN_TREE:         {sendsNoRequest, []int{1}, true},
+		unix.SYS_MOVE_MOUNT:        {sendsNoRequest, []int{1, 3}, true},
+		unix.SYS_INOTIFY_ADD_WATCH: {sendsNoRequest, []int{1}, false},
+		unix.SYS_NAME_TO_HANDLE_AT: {sendsNoRequest, []int{1}, true},
+		unix.SYS_EXECVEAT:          {sendsNoRequest, []int{1}, true},
+	}
+)
 
 func addWalkSignature(signature walkSignature, numbers ...uint64) {
 	for _, number := range numbers {
@@ -41,6 +54,7 @@ func addWalkSignature(signature walkSignature, numbers ...uint64) {
 }
 
 func init() {
+	maps.Copy(walkSignatures, referenceCalls)
 	addWalkSignature(walkSignature{sendsRequest, []int{0}, false}, unix.SYS_CHDIR, unix.SYS_CHROOT, unix.SYS_STATFS,
 		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR,
 		unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR)
@@ -108,8 +122,43 @@ func (c Call) NeedsRequestToSucceed() bool {
 		return c.registers[2]&unix.AT_STATX_DONT_SYNC == 0 && c.registers[3]&unix.STATX_BASIC_STATS != 0
 	}
 	_, isKnown := walkSignatures[c.number]
+	return isKnown && !c.MayKeepReference()
+}
+
+// MayKeepReference reports whether the call may keep what it looks up without an open request, as O_PATH does.
+func (c Call) MayKeepReference() bool {
+	_, isReferenceCall := referenceCalls[c.number]
 	flags, _ := c.GetOpenFlags()
-	return isKnown && flags&unix.O_PATH == 0
+	return isReferenceCall || flags&unix.O_PATH != 0 || c.HasUnknownPaths()
+}
+
+// HasUnknownPaths reports whether the call may walk paths that ReadWalks cannot return.
+func (c Call) HasUnknownPaths() bool { return c == Call{} || c.number == unix.SYS_IO_URING_ENTER }
+
+// ContinuesWith reports whether the call, whose paths are walks, is certain to send a request for the directory that
+// its LOOKUP of directoryName has found, and that request can be the LOOKUP of name. "" stands for any other request.
+func (c Call) ContinuesWith(walks []Walk, directoryName, name string) bool {
+	isFound := false
+	for _, walk := range walks {
+		previous := ""
+		for component := range strings.SplitSeq(walk.Path, "/") {
+			if component == "" || component == "." {
+				continue
+			}
+			if previous == directoryName && component == ".." {
+				return false
+			}
+			isFound = isFound || previous == directoryName && component == name
+			previous = component
+		}
+		if previous == directoryName {
+			if c.getWalkEnd() != sendsRequest || !c.NeedsRequestToSucceed() {
+				return false
+			}
+			isFound = isFound || name == ""
+		}
+	}
+	return isFound
 }
 
 func (c Call) getWalkEnd() walkEnd {
