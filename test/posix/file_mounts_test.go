@@ -13,6 +13,7 @@ func TestFileMounts(t *testing.T) {
 		testSourceOfABindMountAcceptsOutsideWriters,
 		testMountOnAFileSurvivesInACopiedNamespace,
 		testMountOnAnOutdatedFileCanBeUnmounted,
+		testMountThroughAFileDescriptorSurvivesAnOutsideWriter,
 	)
 }
 
@@ -52,4 +53,22 @@ func testMountOnAnOutdatedFileCanBeUnmounted(t *testing.T, f fixture) {
 	require.Equal(t, "second\nfirst\n", runInMountNamespace(t, t.TempDir(), `
 		echo first > "$2/data"; mkdir sandbox; touch cover; mount --bind "$1" sandbox; mount --bind cover sandbox/data
 		exec 3< "$1/data"; echo second > "$2/data"; umount "$PWD/sandbox/data"; cat sandbox/data - <&3`, f.a, f.b))
+}
+
+// A mount through a descriptor sends no request. Its opener has exited before the write.
+func testMountThroughAFileDescriptorSurvivesAnOutsideWriter(t *testing.T, f fixture) {
+	for name, openTarget := range map[string]string{
+		"reader":  `echo first > "$2/config"; (mount_on 3< "$1/config")`,
+		"creator": `(mount_on 3> "$1/config")`,
+		"renamed": `echo first > "$2/old"; (exec 3< "$1/old"; mv "$1/old" "$1/config"; mount_on)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, f.Cluster)
+			output := runShell(t, t.TempDir(), startContainerScript+`
+				(! echo second > "$1/config") 2>&1 | grep -o 'Cannot allocate memory'; echo >&9; cat <&8`, f.a, f.b, `
+				mount_on() { mount --no-canonicalize --bind cover /proc/self/fd/3; }
+				echo cover > cover; `+openTarget+`; echo; read -r; cat "$1/config"`)
+			require.Equal(t, "Cannot allocate memory\ncover\n", output)
+		})
+	}
 }
