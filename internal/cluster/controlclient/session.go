@@ -37,6 +37,7 @@ type Session struct {
 	// incarnation is that of the map at OpenSession.
 	incarnation string
 	pins        pinTable
+	writers     openWriters
 	// After OpenSession, only the renewal goroutine changes state and renewalWait.
 	state       watch.Value[SessionState]
 	renewalWait time.Duration
@@ -49,7 +50,7 @@ type Session struct {
 // to operators. ctx limits only the opening.
 func (c *Client) OpenSession(ctx context.Context, name string) (*Session, error) {
 	session := &Session{client: c, name: name, done: make(chan struct{})}
-	session.pins.counts = make(map[ids.Epoch]int)
+	session.pins.counts, session.writers.handleCounts = make(map[ids.Epoch]int), make(map[uint64]int)
 	clusterMap, err := c.RefreshMap(ctx)
 	if err != nil {
 		return nil, err
@@ -146,10 +147,13 @@ func (s *Session) renew(ctx context.Context) error {
 		WaitNanoseconds: int64(wait),
 		NewestFormat:    uint32(version.NewestFormat),
 		Incarnation:     s.incarnation,
+		KnownCensus:     new(s.writers.census),
+		CensusAnswer:    s.writers.getAnswer(),
 	})
 	if err != nil {
 		return err
 	}
+	s.writers.observeCensus(response.Census)
 	if epoch := ids.Epoch(response.Epoch); epoch > state.Epoch {
 		time.AfterFunc(epochGracePeriod, s.Pin().Release)
 		s.pins.advanceEpoch(epoch)

@@ -56,7 +56,7 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 	case *nodepb.PingRequest, *nodepb.CertifyRequest, *controlpb.GetMapRequest, *controlpb.OpenSessionRequest,
 		*controlpb.GetUsageRequest, *controlpb.GetStatusRequest, *controlpb.ReportClockRequest,
 		*controlpb.ProbeLinkRequest, *controlpb.ReportLinksRequest, *leasepb.ExtendBatchRequest,
-		*multiraftpb.GetTermRequest,
+		*multiraftpb.GetTermRequest, *controlpb.ListOpenWritersRequest,
 		*namespacepb.GetUsageRequest, *leasepb.ExtendRequest, *leasepb.PollRecallsRequest:
 		return nil
 	case *namespacepb.LookupRequest, *namespacepb.GetInodeRequest, *namespacepb.GetInodesRequest,
@@ -74,7 +74,8 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 	case *namespacepb.ListDeletedRequest, *namespacepb.ListNameSpansRequest:
 		return g.checkInode(ctx, caller, request.(interface{ GetDirectory() uint64 }).GetDirectory())
 	case *namespacepb.ReadExtentsRequest, *namespacepb.GetXattrRequest, *namespacepb.ListXattrsRequest,
-		*namespacepb.TestLockRequest, *namespacepb.ListVersionsRequest, *namespacepb.GetPastInodeRequest:
+		*namespacepb.TestLockRequest, *namespacepb.ListVersionsRequest, *namespacepb.GetPastInodeRequest,
+		*namespacepb.GetSealManifestRequest:
 		return g.checkInode(ctx, caller, request.(interface{ GetInode() uint64 }).GetInode())
 	case *namespacepb.ReportAccessesRequest:
 		return g.filterAccesses(ctx, caller, request)
@@ -172,6 +173,12 @@ func (g *MetadataGuard) checkMutation(
 	case *namespacepb.MutateRequest_SetAttributes:
 		if changes := operation.SetAttributes.GetChanges(); changes != nil && changes.Project != nil {
 			return fserr.New(fserr.Denied, "the scoped certificate of %q cannot change a project", caller.Name)
+		}
+		return g.checkInode(ctx, caller, inode)
+	case *namespacepb.MutateRequest_ChangeSeal:
+		// Mounts believe a manifest, and a forged one could name the inodes of other projects.
+		if change := operation.ChangeSeal; change != nil && !caller.Scope.AllowsAllProjects() {
+			change.Manifest = nil
 		}
 		return g.checkInode(ctx, caller, inode)
 	case *namespacepb.MutateRequest_Commit, *namespacepb.MutateRequest_SetXattr,

@@ -106,7 +106,7 @@ func (t *Tracker) GetAccessTime(attributes *namespacepb.Attributes) int64 {
 // RecordRead records a read of the inode of attributes, and reports whether its atime was a day old.
 func (t *Tracker) RecordRead(attributes *namespacepb.Attributes) (isUrgent bool) {
 	atimeNs, nowNs := t.GetAccessTime(attributes), t.options.ReadClock()
-	if !namespacepb.IsAccessTimeDue(atimeNs, attributes.CtimeNs, nowNs) {
+	if !namespacepb.IsAccessTimeDue(atimeNs, attributes.CtimeNs, nowNs) || attributes.Seal != nil {
 		return false
 	}
 	t.mu.Lock()

@@ -245,5 +245,8 @@ func (c *Client) checkLeasedCreate(request *namespacepb.MutateRequest) error {
 	if leased.Remaining == 0 || leased.Entry != nil {
 		return nil
 	}
+	if err := leased.Directory.CheckMutable(); err != nil {
+		return err
+	}
 	return request.Caller.CheckAccess(leased.Directory, namespacepb.AccessWrite)
 }

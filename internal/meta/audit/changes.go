@@ -64,6 +64,9 @@ func describeMutation(
 		return "rename", append(fields, "inode", response.GetEntry().GetInode(),
 			"replaced_inode", response.GetReplaced().GetInode(), "is_exchange", rename.Exchange)
 	}
+	if seal := request.GetChangeSeal(); seal != nil {
+		return describeSealChange(seal)
+	}
 	changes := request.GetSetAttributes().GetChanges()
 	if commit := request.GetCommit(); commit != nil {
 		changes = commit.Changes
@@ -72,6 +75,17 @@ func describeMutation(
 		return "", nil
 	}
 	return "set_permissions", append(fields, "inode", uint64(request.GetRoutingInode()))
+}
+
+func describeSealChange(change *namespacepb.ChangeSeal) (operation string, fields []any) {
+	switch change.Action {
+	case namespacepb.ChangeSeal_ACTION_PUBLISH:
+		return "seal", []any{"inode", change.Inode}
+	case namespacepb.ChangeSeal_ACTION_REVOKE:
+		return "unseal", []any{"inode", change.Inode}
+	default:
+		return "", nil
+	}
 }
 
 // describeEntry adds the exact bytes of a name that a JSON string cannot represent.

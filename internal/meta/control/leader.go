@@ -44,6 +44,7 @@ type leader struct {
 	// elapsed is the leader's clock: tickInterval times the ticks of this term.
 	elapsed    atomic.Int64
 	sessions   *session.Tracker
+	censuses   *session.Censuses
 	nodes      *nodehealth.Tracker
 	clocks     clockTracker
 	inodeCount atomic.Int64
@@ -84,6 +85,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		shards:       &shardClient{client: s.options.Client},
 		confirmation: &s.Confirmation,
 		sessions:     session.NewTracker(),
+		censuses:     session.NewCensuses(term),
 		nodes:        nodehealth.NewTracker(s.options.Policy.DownTimeout),
 		edits:        make(chan pendingEdit),
 		sessionEnded: make(chan struct{}, 1),

@@ -124,6 +124,7 @@ func NewService(server *rpc.Server, options Options) *Service {
 	controlpb.RegisterStorage.Handle(server, serveOnLeader(s, (*leader).registerStorage))
 	controlpb.Heartbeat.Handle(server, serveOnLeader(s, (*leader).receiveStorageHeartbeat))
 	controlpb.MetadataHeartbeat.Handle(server, serveOnLeader(s, (*leader).receiveMetadataHeartbeat))
+	controlpb.ListOpenWriters.Handle(server, serveOnLeader(s, (*leader).listOpenWriters))
 	controlpb.GetUsage.Handle(server, serveOnLeader(s, (*leader).getUsage))
 	controlpb.GetStatus.Handle(server, serveOnLeader(s, (*leader).getConfirmedStatus))
 	controlpb.SetNodeState.Handle(server, serveOnLeader(s, (*leader).setNodeState))

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
@@ -92,14 +93,17 @@ func (l *leader) renewSession(
 	l.sessions.RecordRenewal(id, ids.Epoch(request.OldestEpoch), l.getElapsed())
 	l.sessions.StartRenewalCall(id, l.getElapsed())
 	defer func() { l.sessions.FinishRenewalCall(id, l.getElapsed()) }()
-	current, err := l.waitForView(ctx, request.WaitNanoseconds, func(current view) bool {
+	pollCtx, release := l.censuses.ObserveRenewal(ctx, request)
+	defer release()
+	current, err := l.waitForView(pollCtx, request.WaitNanoseconds, func(current view) bool {
 		return uint64(current.epoch) > request.KnownEpoch || current.clusterMap.GetVersion() > request.KnownMapVersion
 	})
-	if err != nil {
+	if isCensusDue := ctx.Err() == nil && errors.Is(err, context.Canceled); err != nil && !isCensusDue {
 		return nil, err
 	}
 	return &controlpb.RenewSessionResponse{
-		Epoch: uint64(current.epoch), Map: current.clusterMap.GetDelta(request.KnownMapVersion),
+		Census: l.censuses.GetLatest(),
+		Epoch:  uint64(current.epoch), Map: current.clusterMap.GetDelta(request.KnownMapVersion),
 	}, nil
 }
 

@@ -20,7 +20,7 @@ func (r Reader) ListDueAccesses(accesses []*namespacepb.InodeAccess) (due []*nam
 }
 
 func isAccessDue(access *namespacepb.InodeAccess, attributes *namespacepb.Attributes) bool {
-	return access.Supersedes(attributes) &&
+	return access.Supersedes(attributes) && attributes.Seal == nil &&
 		namespacepb.IsAccessTimeDue(attributes.AtimeNs, attributes.CtimeNs, access.TimeNs)
 }
 

@@ -43,7 +43,9 @@ func (e *execution) setAttributes(inode *shardpb.InodeRecord, changes *namespace
 	if e.isDryRun() {
 		return errDryRunEnd
 	}
-	e.advanceChangeTime(inode)
+	if e.advanceChangeTime(inode); inode.Attributes.Seal != nil {
+		e.countChange(inode.Attributes)
+	}
 	return e.applyChanges(inode, changes)
 }
 

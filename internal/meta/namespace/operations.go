@@ -67,7 +67,8 @@ func (e *execution) create(create *namespacepb.Create) (*namespacepb.MutateRespo
 	case existing != nil:
 		return nil, fserr.FromErrno(syscall.EEXIST)
 	}
-	if err := e.caller.CheckAccess(directory.Attributes, namespacepb.AccessWrite); err != nil {
+	parent := directory.Attributes
+	if err := cmp.Or(parent.CheckMutable(), e.caller.CheckAccess(parent, namespacepb.AccessWrite)); err != nil {
 		return nil, err
 	}
 	if !e.caller.ToCredentials().MayCreate(create.Mode) && e.isAtLeast(version.Format2) {

@@ -68,7 +68,7 @@ func (r Reader) checkOwnsName(directory *shardpb.InodeRecord, name []byte) error
 // CanSplit reports whether the shard would split directory.
 func (r Reader) CanSplit(directory *shardpb.InodeRecord) bool {
 	return r.isAtLeast(version.Format2) && !directory.Attributes.IsPartitioned() &&
-		directory.EntryCount <= MaxSplitEntries
+		directory.EntryCount <= MaxSplitEntries && directory.Attributes.Seal == nil
 }
 
 // splitDirectory stores no result: a repetition finds the directory split, and is refused.

@@ -94,7 +94,7 @@ func (r Reader) ListVersions(request *namespacepb.ListVersionsRequest) (*namespa
 	})
 }
 
-// ScanMarks visits every hash in the shard's versions, pages and holds, with no
+// ScanMarks visits every hash in the shard's versions, pages, manifests and holds, with no
 // filter (G3) and with duplicates. It fails with the kind Unavailable unless the
 // snapshot was taken after the fence reached minimumFence, and with Conflict if the
 // fence has passed it. A minimumFence of 0 accepts any fence.
@@ -123,7 +123,14 @@ func (m *Machine) ScanMarks(
 		return nil
 	}
 	visitVersion := func(k key, version *shardpb.VersionRecord) error { return visitPage(k, version.GetRoot()) }
-	visitInode := func(k key, inode *shardpb.InodeRecord) error { return visitVersion(k, inode.Newest) }
+	visitInode := func(k key, inode *shardpb.InodeRecord) error {
+		for _, stored := range inode.SealManifest.GetBlocks() {
+			if err := visit(block.Hash(stored.Hash)); err != nil {
+				return err
+			}
+		}
+		return visitVersion(k, inode.Newest)
+	}
 	if err := scanRecords(snapshot, m.makeKey(tableInode).getPrefixRange(), visitInode); err != nil {
 		return err
 	}

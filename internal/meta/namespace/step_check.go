@@ -33,6 +33,10 @@ func (e *execution) checkStep(step *shardpb.Step) (*namespacepb.Attributes, erro
 	if err != nil {
 		return nil, err
 	}
+	// The partitions of a frozen directory follow its project.
+	if err := inode.Attributes.CheckMutable(); err != nil && step.GetUpdatePartition() == nil {
+		return nil, err
+	}
 	switch action := step.Action.(type) {
 	case *shardpb.Step_ReplaceEntry:
 		err = e.checkReplaceEntry(inode, action.ReplaceEntry)

@@ -96,6 +96,18 @@ func (e *execution) rebaseTimeChanges(aborted *shardpb.TimeChange) error {
 	return nil
 }
 
+// findTimeChanger returns a transaction whose abort may restore the times of inode, or nil.
+func (e *execution) findTimeChanger(inode uint64) *shardpb.Transaction {
+	for _, intents := range e.machine.mu.intents {
+		for _, intent := range intents {
+			if findTimeChange(intent.TimeChanges, inode) != nil {
+				return intent.Transaction
+			}
+		}
+	}
+	return nil
+}
+
 // ListRestoredInodes returns the inodes whose times an abort of transaction may restore.
 func (m *Machine) ListRestoredInodes(transaction *shardpb.Transaction) (inodes []ids.Inode) {
 	m.mu.Lock()

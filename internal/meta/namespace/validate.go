@@ -46,6 +46,8 @@ func ValidateMutation(request *namespacepb.MutateRequest) error {
 		return validateHold(operation.UpdateHold)
 	case *namespacepb.MutateRequest_SetXattr:
 		return validateXattr(operation.SetXattr)
+	case *namespacepb.MutateRequest_ChangeSeal:
+		return validateSealChange(operation.ChangeSeal)
 	case *namespacepb.MutateRequest_SetLock:
 		return ValidateLock(operation.SetLock.Lock)
 	}

@@ -62,6 +62,8 @@ func WrapOperation(operation any) *namespacepb.MutateRequest {
 		request.Operation = &namespacepb.MutateRequest_SetXattr{SetXattr: operation}
 	case *namespacepb.SetLock:
 		request.Operation = &namespacepb.MutateRequest_SetLock{SetLock: operation}
+	case *namespacepb.ChangeSeal:
+		request.Operation = &namespacepb.MutateRequest_ChangeSeal{ChangeSeal: operation}
 	case *namespacepb.Cancel:
 		request.Operation = &namespacepb.MutateRequest_Cancel{Cancel: operation}
 	default:

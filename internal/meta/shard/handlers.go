@@ -117,6 +117,8 @@ func (s *Service) registerClientMethods() {
 		routeByInode((*namespacepb.GetXattrRequest).GetInode), serveRead(namespace.Reader.GetXattr))
 	registerHandler(s, "list_xattrs", namespacepb.ListXattrs,
 		routeByInode((*namespacepb.ListXattrsRequest).GetInode), serveRead(namespace.Reader.ListXattrs))
+	registerHandler(s, "get_seal_manifest", namespacepb.GetSealManifest,
+		routeByInode((*namespacepb.GetSealManifestRequest).GetInode), serveRead(namespace.Reader.GetSealManifest))
 	registerHandler(s, "test_lock", namespacepb.TestLock,
 		routeByInode((*namespacepb.TestLockRequest).GetInode), (*leader).testLock)
 	registerHandler(s, "list_versions", namespacepb.ListVersions,
