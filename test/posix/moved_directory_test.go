@@ -81,7 +81,8 @@ assert ctypes.CDLL(None).mount(b".", b"/proc/self/fd/3", None, MS_BIND, None) ==
 func testDescriptorOfARenamedDirectoryStaysAMountTarget(t *testing.T, f fixture) {
 	for _, flags := range []string{"O_RDONLY", "O_PATH"} {
 		f := newFixture(t, f.Cluster)
-		runInMountNamespace(t, t.TempDir(), `touch marker; mkdir -p "$1/old/target"; python3 -c "$3" "$1" "$2"`, f.a, f.b, `
+		runInMountNamespace(t, t.TempDir(), `
+			touch marker; mkdir -p "$1/old/target"; python3 -c "$3" "$1" "$2"`, f.a, f.b, `
 import ctypes, os, sys
 MS_BIND = 4096
 descriptor = os.open(sys.argv[1] + "/old/target", os.`+flags+`)
