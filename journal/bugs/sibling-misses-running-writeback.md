@@ -2,8 +2,10 @@
 
 - **Found by** `TestOpensThatPrecedeAMapping/ConcurrentCallsOnThreeInodesSeeEarlierOnes`, in 1 of 11 runs in guests, on Linux 6.12.
 - **Symptom.** Directly after an `msync`, workers read counters that were one store old.
-- **Cause.** Before Linux 6.16, an eviction does not wait for a writeback that `msync` has begun. `releasePages` waited for it,
-  but other evictions also marked the page as uncached, so a sibling's READ skipped that wait.
+- **Cause.** Before Linux 6.16, an eviction does not wait for a writeback that `msync` has begun. A write through a sibling recorded that the page
+  had outdated bytes, but only until that eviction. The late writeback then counted them as stores, and undid the write.
+  `MsyncUndoesNoWriteOfAnotherInode` lost 115 to 162 of 500 writes on 6.12. The tracker now keeps those bytes until the page's drain or next READ.
+- **First guess.** A sibling's READ skipped the wait for that writeback after other evictions. That gap was real, but a worker also missed its own write.
 - **First fix, which added an `EIO`.** Evicted pages stayed marked as cached. `acquirePages` then timed out in 1 of 32 runs.
 - **Cause of that timeout.** Stacks at the timeout, on 6.12 and on Linux 7.3 with the same code path forced, showed no cycle. The eviction or its
   child was waiting for a page lock that a third process held for a request. The probable cause is starvation: a partial write keeps an absent

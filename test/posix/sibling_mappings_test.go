@@ -18,6 +18,7 @@ func TestOpensThatPrecedeAMapping(t *testing.T) {
 		testMappingsAroundAHandOffExchangeStores,
 		testCountersInOnePageOfTwoInodesLoseNoIncrement,
 		testConcurrentCallsOnThreeInodesSeeEarlierOnes,
+		testMsyncUndoesNoWriteOfAnotherInode,
 		testEarlierIndependentOpenWritesIntoAMapping,
 		testEarlierReaderKeepsItsVersionBesideStores,
 		testIncrementAfterAReadUndoesNoStore,
@@ -97,6 +98,25 @@ for index, descriptor in enumerate([open_file() for _ in range(3)]):
         os._exit(0)
 assert [os.wait()[1] for _ in range(3)] == [0] * 3
 with open(remote_path, "rb") as file: send_line(file.read() == expected[:])`))
+}
+
+// Before Linux 6.16, the writeback of the msync can outlast the eviction that the write causes.
+func testMsyncUndoesNoWriteOfAnotherInode(t *testing.T, f fixture) {
+	require.Equal(t, "0", runMappedWorkers(t, f, "file", `
+mapped_descriptor, writer = open_file(), open_file()
+is_finished = mmap.mmap(-1, 1)
+mapping = mmap.mmap(mapped_descriptor, 0)
+mapping[0] = 0
+mapping.flush()
+if os.fork() == 0:
+    while not is_finished[0]:
+        mapping[0] ^= 1
+        mapping.flush()
+    os._exit(0)
+for offset in range(1, 501): os.pwrite(writer, b"W", offset)
+is_finished[0] = 1
+assert os.wait()[1] == 0
+send_line(str(500 - mapping[1:501].count(b"W")))`))
 }
 
 func testEarlierIndependentOpenWritesIntoAMapping(t *testing.T, f fixture) {

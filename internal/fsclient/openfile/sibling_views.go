@@ -161,6 +161,29 @@ func (v *View) releasePages(ctx context.Context, pages filedata.Range) error {
 		f.number, pages.Start, err.Error(), sharedDirectoryAdvice, syscall.EIO)
 }
 
+// drainReplacedPages follows an eviction. It waits for the writebacks that need a record in outdated of the bytes that
+// v had before it took the working copy of a sibling.
+func (v *View) drainReplacedPages(ctx context.Context, outdated []*outdatedBytes) {
+	f := v.file
+	isReplacement := func(record *outdatedBytes) bool { return record.previous != nil }
+	if !f.isUnmapAsynchronous() || !slices.ContainsFunc(outdated, isReplacement) {
+		return
+	}
+	for _, pages := range evaluate(f, func() filedata.RangeSet {
+		if !v.mapping.acceptsOpens || v.hasLockUsersLocked() || !v.hasOtherMappingLocked() {
+			return nil
+		}
+		return v.pages.ListUnreleased(toPages(0, appendOffset))
+	}) {
+		if err := v.releasePages(context.WithoutCancel(ctx), pages); err != nil {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			v.pages.MarkDiverged(v.pages.ListUnreleased(toPages(0, appendOffset))) // Their writebacks then fail.
+			return
+		}
+	}
+}
+
 // joinSiblingForRead follows acquirePages. It fails if a mapping of h would miss the stores of a sibling.
 func (h *Handle) joinSiblingForRead(ctx context.Context, pages filedata.Range, isMappingFault func() bool) error {
 	f, v := h.file, h.view

@@ -17,6 +17,8 @@ import (
 const (
 	// maxCallCount bounds the concurrent calls of each Operation.
 	maxCallCount = 4
+	// maxPageReaderCount replaces it for ReadPages, which can wait for a READ that needs another such call.
+	maxPageReaderCount = 32
 	// Timeout ends a deadlock with a request that holds a kernel lock which the child needs.
 	Timeout = 20 * time.Second
 	// idleTimeout is the time without a call after which a child exits.
@@ -50,6 +52,7 @@ func NewPool[State any]() *Pool[State] {
 	for operation := range p.slots {
 		p.slots[operation] = make(chan struct{}, maxCallCount)
 	}
+	p.slots[ReadPages] = make(chan struct{}, maxPageReaderCount)
 	p.slots[FindMappedPage] = make(chan struct{}, 1) // Two children would find each other's mappings.
 	return p
 }

@@ -30,6 +30,8 @@ type Tracker struct {
 	evictions []*filedata.RangeSet
 	// undrained has the evicted pages whose writeback may still be in flight.
 	undrained filedata.RangeSet
+	// overwritten has the bytes that another inode has changed in pages which have not been released since.
+	overwritten filedata.RangeSet
 	// drains is evictions for the running drains.
 	drains []*filedata.RangeSet
 	// diverged has the sets of MarkDiverged, without the pages that the kernel has dropped since.
@@ -66,6 +68,7 @@ func (t *Tracker) ListUnreleased(pages filedata.Range) filedata.RangeSet {
 func (t *Tracker) RecordMissing(pages filedata.Range) {
 	t.cached.Remove(pages.Start, pages.End)
 	t.undrained.Remove(pages.Start, pages.End)
+	t.overwritten.Remove(pages.Start, pages.End)
 	for _, diverged := range t.diverged {
 		diverged.Remove(pages.Start, pages.End)
 	}
@@ -149,8 +152,22 @@ func (t *Tracker) BeginDrain(pages filedata.Range) (finish func(isDrained bool))
 	return func(isDrained bool) {
 		if t.drains = sliceedit.RemoveElement(t.drains, drained); isDrained {
 			t.undrained.RemoveAll(*drained)
+			t.overwritten.RemoveAll(*drained)
 		}
 	}
+}
+
+// RecordOverwrite notes that another inode has changed edited. A writeback that outlasts the eviction of those pages
+// has the earlier bytes.
+func (t *Tracker) RecordOverwrite(edited filedata.RangeSet) {
+	for _, next := range edited {
+		t.overwritten.AddAll(t.ListUnreleased(next))
+	}
+}
+
+// ListOverwritten returns the parts of pages that a writeback must not apply for that reason.
+func (t *Tracker) ListOverwritten(pages filedata.Range) filedata.RangeSet {
+	return t.overwritten.Clip(pages.Start, pages.End)
 }
 
 // MarkDiverged notes that pages lack the stores of another inode, until their next READ or the call of unmark.
@@ -187,6 +204,7 @@ func (t *Tracker) ListUnapplied(requestID uint64, written filedata.Range) fileda
 // write. It returns the parts of written that the present pages may lack.
 func (t *Tracker) RecordWrite(written filedata.RangeSet) (missed filedata.RangeSet) {
 	pageBytes := int64(os.Getpagesize())
+	t.overwritten.RemoveAll(written)
 	for _, next := range written {
 		missed.AddAll(t.reread.Clip(next.Start, next.End))
 		// The kernel does not use a page that it had not read, and that the write has filled only in part.

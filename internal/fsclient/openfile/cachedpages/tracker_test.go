@@ -106,3 +106,14 @@ func TestEvictedPagesStayUnreleasedUntilTheirDrain(t *testing.T) {
 	finishDrain(true)
 	require.Equal(t, filedata.RangeSet{makePages(2, 3)}, tracker.ListUnreleased(allPages))
 }
+
+func TestOverwrittenBytesOutlastAnEvictionUntilTheNextRead(t *testing.T) {
+	var tracker Tracker
+	allPages, edited := makePages(0, 9), filedata.Range{Start: 1, End: 2}
+	tracker.RecordRead(makePages(0, 1))
+	tracker.RecordOverwrite(filedata.RangeSet{edited, makePages(1, 2)})
+	tracker.BeginEviction(allPages, true)(false)
+	require.Equal(t, filedata.RangeSet{edited}, tracker.ListOverwritten(allPages))
+	tracker.RecordMissing(makePages(0, 1))
+	require.Empty(t, tracker.ListOverwritten(allPages))
+}
