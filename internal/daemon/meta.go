@@ -58,6 +58,7 @@ func runMetaNode(parent context.Context, file *config.File, auditBacklog *audit.
 			DataDirectory:      file.DataDirectory,
 			MembershipFile:     p.file.GetStatePath(".membership.json"),
 			HighWaterMarkFile:  p.file.GetStatePath(".high-water-mark"),
+			AuditLogFile:       file.Meta.AuditLogFile,
 			FailureDomain:      file.FailureDomain,
 			MetaAddresses:      file.MetaAddresses,
 			Endpoint:           p.endpoint,

@@ -33,6 +33,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // Options configures a Node. The zero value of a tunable selects its default.
@@ -46,6 +47,8 @@ type Options struct {
 	MembershipFile string
 	// HighWaterMarkFile is that of multiraft.Options.
 	HighWaterMarkFile string
+	// AuditLogFile is named in the receipt of an erasure, unless it is empty.
+	AuditLogFile string
 	// FailureDomain is empty for a node that is a failure domain of its own.
 	FailureDomain string
 	// MetaAddresses are the initial metadata nodes, in the same order on each
@@ -181,6 +184,7 @@ func Start(options Options) (*Node, error) {
 		n.loops.Go(func() { n.runMembershipWriter(ctx, stored, mountPoint) })
 	}
 	controlpb.AllowBootstrap.Handle(server, n.allowBootstrap)
+	shardpb.PurgeMetadata.Handle(server, n.purgeMetadata)
 	multiraftpb.DescribeWait.Handle(server, n.serveReplicaWait)
 	// The files have all names and extended attributes, and a mount point is usually world-readable.
 	if err := os.Chmod(getRaftDirectory(options), 0o700); err != nil {

@@ -51,6 +51,12 @@ func (host *Host) runLogWriter() {
 			host.appendLatency.addDuration(start, time.Since(start))
 			host.metrics.logAppendSeconds.Observe(time.Since(start).Seconds())
 			host.executor.submit(func() { host.node.CompleteLogAppend(usedBytes) })
+		case isZeroed := <-host.zeroingRequests:
+			if err := host.log.ZeroStaleFrames(); err != nil {
+				host.fail(err)
+				return
+			}
+			close(isZeroed)
 		case <-host.ctx.Done():
 			return
 		}

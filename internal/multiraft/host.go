@@ -71,7 +71,9 @@ type Host struct {
 	// groups is replaced, never modified.
 	groups     atomic.Pointer[map[ids.GroupID]*Group]
 	logAppends chan logAppend
-	snapshots  snapshotService
+	// zeroingRequests has channels that the log writer closes after raftlog.Log.ZeroStaleFrames.
+	zeroingRequests chan chan struct{}
+	snapshots       snapshotService
 }
 
 // Open recovers the node's replicas, registers its handlers on endpoint.Server
@@ -83,6 +85,8 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 		pool:       endpoint.Pool,
 		senders:    map[string]*sender{},
 		logAppends: make(chan logAppend, 1),
+
+		zeroingRequests: make(chan chan struct{}),
 	}
 	host.groups.Store(&map[ids.GroupID]*Group{})
 	host.diskStatus.Store(new(DiskStatus))

@@ -20,7 +20,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 const (
@@ -120,11 +120,10 @@ func (l *Log) recordCommand(call rpc.FinishedCall) {
 // isPage reports whether one command sends a number of such requests that grows with the namespace.
 func isPage(request rpc.Message) bool {
 	switch request := request.(type) {
-	case *snapshotpb.ReadCutRequest, *snapshotpb.ReadTransactionsRequest, *snapshotpb.ResolveCutRequest,
-		*snapshotpb.ShardCut:
+	case *shardpb.ListFileBlocksRequest, *shardpb.FindReferencesRequest, *shardpb.FindHeldMarksRequest:
 		return true
-	case *snapshotpb.Update:
-		return request.GetAddMarks() != nil
+	case *shardpb.EraseHistoryRequest:
+		return len(request.Cursor) > 0
 	case *namespacepb.ScanInodesRequest, *namespacepb.ScanEntriesRequest, *namespacepb.CheckHistoryRequest,
 		*namespacepb.ListMovesRequest, *backuppb.ReadRequest:
 		return true

@@ -15,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
@@ -52,6 +53,7 @@ func NewService(options Options) *Service {
 	backuppb.Release.Handle(server, s.releaseBackup)
 	backuppb.Confirm.Handle(server, s.confirmBackup)
 	backuppb.Restore.Handle(server, s.restoreShard)
+	shardpb.FindHeldMarks.Handle(server, s.findHeldMarks)
 	snapshotpb.UpdateSeries.Handle(server, s.updateSeries)
 	snapshotpb.ListSeries.Handle(server, s.listSeries)
 	snapshotpb.PrepareCut.Handle(server, s.prepareCut)

@@ -107,6 +107,8 @@ func (e *execution) execute(command *shardpb.Command) error {
 		return e.recordAccesses(action.RecordAccesses.GetAccesses())
 	case *shardpb.Command_Reclaim:
 		return e.reclaim(action.Reclaim)
+	case *shardpb.Command_EraseHistory:
+		return e.eraseHistory(action.EraseHistory)
 	case *shardpb.Command_SetQuota:
 		return e.setQuota(action.SetQuota)
 	case *shardpb.Command_RaiseFormat:

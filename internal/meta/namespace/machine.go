@@ -109,7 +109,7 @@ type Result struct {
 	Mutate   *namespacepb.MutateResponse
 	Prepare  *shardpb.PrepareResponse
 	Reclaim  *namespacepb.ReclaimResponse
-	// ResumeKey is set if an EndSessions command must be repeated with this key.
+	// ResumeKey is set if an EndSessions or EraseHistory command must be repeated with this key.
 	ResumeKey []byte
 	// HasKeptLocks means that an EndSessions command with KeepsLocks met a lock.
 	HasKeptLocks bool

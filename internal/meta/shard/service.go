@@ -84,6 +84,7 @@ func NewService(options Options) *Service {
 	service.registerAdminMethods()
 	service.registerPeerMethods()
 	service.registerRecoveryMethods()
+	service.registerErasureMethods()
 	service.registerExtensionRelay()
 	return service
 }

@@ -28,6 +28,8 @@ type logWriter struct {
 	usedBytes, checkpointBytes int64
 	// isFlushing is true while recovery still needs the previous segment.
 	isFlushing bool
+	// switchCallbacks are the arguments of SwitchSegment since the last switch.
+	switchCallbacks []func()
 }
 
 type logBatch struct {
@@ -98,14 +100,27 @@ func (node *Node) runWhenDurable(function func()) {
 	node.writer.addContinuation(continuation{function: function})
 }
 
+// SwitchSegment ends the current segment early, and calls onDurable when the other one has its checkpoint.
+func (node *Node) SwitchSegment(onDurable func()) {
+	node.writer.switchCallbacks = append(node.writer.switchCallbacks, onDurable)
+}
+
 func (node *Node) startLogAppend() {
 	w := &node.writer
+	isSwitchRequested := len(w.switchCallbacks) > 0 && !w.isFlushing
+	if isSwitchRequested {
+		w.getPendingRecord()
+	}
 	if w.running.record != nil || w.pending.record == nil {
 		return
 	}
 	switchesSegment := !w.isFlushing && w.usedBytes >= max(node.options.SegmentBytes, 2*w.checkpointBytes)
-	if switchesSegment {
+	if switchesSegment = switchesSegment || isSwitchRequested; switchesSegment {
 		node.addCheckpoint()
+		for _, onDurable := range w.switchCallbacks {
+			node.runWhenDurable(onDurable)
+		}
+		w.switchCallbacks = nil
 		node.truncateMemoryLogs()
 		w.isFlushing = true
 		node.environment.FlushState()

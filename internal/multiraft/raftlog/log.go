@@ -54,6 +54,8 @@ type segment struct {
 	salt salt
 	// sizeBytes is the minimum size of the file.
 	sizeBytes int64
+	// endOffset is the end of the last block that this process has written, or 0.
+	endOffset int64
 }
 
 // Open opens the log in an existing directory and returns its content. If there
@@ -221,6 +223,7 @@ func (log *Log) writeBuffer(padding []byte) error {
 	if _, err := current.file.WriteAt(blocks, log.blockOffset); err != nil {
 		return err
 	}
+	current.endOffset = endOffset
 	fullBytes := len(log.buffer) - len(log.buffer)%blockBytes
 	partialBlock := log.buffer[fullBytes:]
 	if cap(log.buffer) > maxRetainedBufferBytes {

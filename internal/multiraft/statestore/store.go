@@ -45,10 +45,11 @@ type Options struct {
 // Store is the database. Its methods are safe for concurrent use, but the jobs
 // of one group must run one at a time.
 type Store struct {
-	db               *pebble.DB
-	options          *pebble.Options
-	stagingDirectory string
-	stagedFileCount  atomic.Uint64
+	db                *pebble.DB
+	options           *pebble.Options
+	databaseDirectory string
+	stagingDirectory  string
+	stagedFileCount   atomic.Uint64
 	// stagedFileBytes is the amount of data after which a staged snapshot
 	// continues in a new table, so that later compactions stay small.
 	stagedFileBytes int
@@ -75,12 +76,13 @@ type AppliedState struct {
 func Open(options Options) (*Store, error) {
 	store := &Store{
 		stagingDirectory: options.FS.PathJoin(options.Directory, "staging"), stagedFileBytes: 64 << 20,
-		reportFailure: options.ReportFailure, failed: make(chan struct{}), fatal: make(chan struct{}),
+		databaseDirectory: options.FS.PathJoin(options.Directory, "state"),
+		reportFailure:     options.ReportFailure, failed: make(chan struct{}), fatal: make(chan struct{}),
 	}
 	store.options = store.newPebbleOptions(options)
 	// Pebble locks its directory, so it must be open before anything is removed.
 	err := store.runUntilFatal(func() (err error) {
-		store.db, err = pebble.Open(options.FS.PathJoin(options.Directory, "state"), store.options)
+		store.db, err = pebble.Open(store.databaseDirectory, store.options)
 		return err
 	})
 	if err != nil {
@@ -108,6 +110,8 @@ func (store *Store) newPebbleOptions(options Options) *pebble.Options {
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
 	}
+	// Purge has to fill the manifest. A larger database still waits for as many edits as there are tables.
+	result.MaxManifestFileSize = 4 << 10
 	// An ingestion that is queued behind memtables relies on the write-ahead log.
 	result.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

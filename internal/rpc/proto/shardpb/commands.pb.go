@@ -105,6 +105,7 @@ type Command struct {
 	//	*Command_RepairStructure
 	//	*Command_AdvanceHistoryClock
 	//	*Command_RecordAccesses
+	//	*Command_EraseHistory
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// With end_sessions, from format 2: the key at which the previous entry of the
 	// same request stopped.
@@ -326,6 +327,15 @@ func (x *Command) GetRecordAccesses() *namespacepb.ReportAccessesRequest {
 	return nil
 }
 
+func (x *Command) GetEraseHistory() *EraseHistoryRequest {
+	if x != nil {
+		if x, ok := x.Action.(*Command_EraseHistory); ok {
+			return x.EraseHistory
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResumeKey() []byte {
 	if x != nil {
 		return x.ResumeKey
@@ -414,6 +424,11 @@ type Command_RecordAccesses struct {
 	RecordAccesses *namespacepb.ReportAccessesRequest `protobuf:"bytes,81,opt,name=record_accesses,json=recordAccesses,proto3,oneof"`
 }
 
+type Command_EraseHistory struct {
+	// Format 6.
+	EraseHistory *EraseHistoryRequest `protobuf:"bytes,130,opt,name=erase_history,json=eraseHistory,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Action() {}
 
 func (*Command_Mutation) isCommand_Action() {}
@@ -449,6 +464,8 @@ func (*Command_RepairStructure) isCommand_Action() {}
 func (*Command_AdvanceHistoryClock) isCommand_Action() {}
 
 func (*Command_RecordAccesses) isCommand_Action() {}
+
+func (*Command_EraseHistory) isCommand_Action() {}
 
 // RepairTimes lowers the timestamps that a wrong clock wrote in format 1.
 type RepairTimes struct {
@@ -1500,7 +1517,8 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x1dnamespacepb/access_time.proto\x1a\x17namespacepb/admin.proto\x1a\x18namespacepb/leases.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\x1a\x14shardpb/repair.proto\"\xcd\t\n" +
+	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x1dnamespacepb/access_time.proto\x1a\x17namespacepb/admin.proto\x1a\x18namespacepb/leases.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/erasure.proto\x1a\x15shardpb/records.proto\x1a\x14shardpb/repair.proto\"\x98\n" +
+	"\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12:\n" +
@@ -1525,7 +1543,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x0fset_long_leases\x18< \x01(\v2\x18.vulcan.shard.LongLeasesH\x00R\rsetLongLeases\x12Q\n" +
 	"\x10repair_structure\x18F \x01(\v2$.vulcan.shard.RepairStructureRequestH\x00R\x0frepairStructure\x124\n" +
 	"\x15advance_history_clock\x18P \x01(\bH\x00R\x13advanceHistoryClock\x12R\n" +
-	"\x0frecord_accesses\x18Q \x01(\v2'.vulcan.namespace.ReportAccessesRequestH\x00R\x0erecordAccesses\x12\x1d\n" +
+	"\x0frecord_accesses\x18Q \x01(\v2'.vulcan.namespace.ReportAccessesRequestH\x00R\x0erecordAccesses\x12I\n" +
+	"\rerase_history\x18\x82\x01 \x01(\v2!.vulcan.shard.EraseHistoryRequestH\x00R\feraseHistory\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x1f \x01(\fR\tresumeKeyB\b\n" +
 	"\x06action\"F\n" +
@@ -1662,15 +1681,16 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*LongLeases)(nil),                        // 24: vulcan.shard.LongLeases
 	(*RepairStructureRequest)(nil),            // 25: vulcan.shard.RepairStructureRequest
 	(*namespacepb.ReportAccessesRequest)(nil), // 26: vulcan.namespace.ReportAccessesRequest
-	(*namespacepb.MutateRequest)(nil),         // 27: vulcan.namespace.MutateRequest
-	(*PreparedStep)(nil),                      // 28: vulcan.shard.PreparedStep
-	(*IntentID)(nil),                          // 29: vulcan.shard.IntentID
-	(*Staging)(nil),                           // 30: vulcan.shard.Staging
-	(*Step)(nil),                              // 31: vulcan.shard.Step
-	(*namespacepb.Caller)(nil),                // 32: vulcan.namespace.Caller
-	(*namespacepb.LeaseRequest)(nil),          // 33: vulcan.namespace.LeaseRequest
-	(*namespacepb.Entry)(nil),                 // 34: vulcan.namespace.Entry
-	(*Decision)(nil),                          // 35: vulcan.shard.Decision
+	(*EraseHistoryRequest)(nil),               // 27: vulcan.shard.EraseHistoryRequest
+	(*namespacepb.MutateRequest)(nil),         // 28: vulcan.namespace.MutateRequest
+	(*PreparedStep)(nil),                      // 29: vulcan.shard.PreparedStep
+	(*IntentID)(nil),                          // 30: vulcan.shard.IntentID
+	(*Staging)(nil),                           // 31: vulcan.shard.Staging
+	(*Step)(nil),                              // 32: vulcan.shard.Step
+	(*namespacepb.Caller)(nil),                // 33: vulcan.namespace.Caller
+	(*namespacepb.LeaseRequest)(nil),          // 34: vulcan.namespace.LeaseRequest
+	(*namespacepb.Entry)(nil),                 // 35: vulcan.namespace.Entry
+	(*Decision)(nil),                          // 36: vulcan.shard.Decision
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	3,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
@@ -1689,35 +1709,36 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	24, // 13: vulcan.shard.Command.set_long_leases:type_name -> vulcan.shard.LongLeases
 	25, // 14: vulcan.shard.Command.repair_structure:type_name -> vulcan.shard.RepairStructureRequest
 	26, // 15: vulcan.shard.Command.record_accesses:type_name -> vulcan.namespace.ReportAccessesRequest
-	27, // 16: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
-	19, // 17: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
-	28, // 18: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
-	29, // 19: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
-	30, // 20: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
-	5,  // 21: vulcan.shard.Mutation.split:type_name -> vulcan.shard.SplitDirectory
-	19, // 22: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
-	10, // 23: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
-	10, // 24: vulcan.shard.Decide.further_prepared:type_name -> vulcan.shard.PrepareResponse
-	18, // 25: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
-	19, // 26: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
-	19, // 27: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
-	31, // 28: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
-	32, // 29: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
-	0,  // 30: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
-	10, // 31: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
-	33, // 32: vulcan.shard.PrepareRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	28, // 33: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
-	34, // 34: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
-	35, // 35: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
-	19, // 36: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
-	35, // 37: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
-	19, // 38: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
-	16, // 39: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	27, // 16: vulcan.shard.Command.erase_history:type_name -> vulcan.shard.EraseHistoryRequest
+	28, // 17: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
+	19, // 18: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
+	29, // 19: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
+	30, // 20: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
+	31, // 21: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
+	5,  // 22: vulcan.shard.Mutation.split:type_name -> vulcan.shard.SplitDirectory
+	19, // 23: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
+	10, // 24: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
+	10, // 25: vulcan.shard.Decide.further_prepared:type_name -> vulcan.shard.PrepareResponse
+	18, // 26: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
+	19, // 27: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
+	19, // 28: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
+	32, // 29: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
+	33, // 30: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 31: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
+	10, // 32: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
+	34, // 33: vulcan.shard.PrepareRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	29, // 34: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
+	35, // 35: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
+	36, // 36: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
+	19, // 37: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
+	36, // 38: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
+	19, // 39: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
+	16, // 40: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -1725,6 +1746,7 @@ func file_shardpb_commands_proto_init() {
 	if File_shardpb_commands_proto != nil {
 		return
 	}
+	file_shardpb_erasure_proto_init()
 	file_shardpb_records_proto_init()
 	file_shardpb_repair_proto_init()
 	file_shardpb_commands_proto_msgTypes[0].OneofWrappers = []any{
@@ -1746,6 +1768,7 @@ func file_shardpb_commands_proto_init() {
 		(*Command_RepairStructure)(nil),
 		(*Command_AdvanceHistoryClock)(nil),
 		(*Command_RecordAccesses)(nil),
+		(*Command_EraseHistory)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

@@ -209,6 +209,15 @@ func (m *Command_RecordAccesses) CloneVT() isCommand_Action {
 	return r
 }
 
+func (m *Command_EraseHistory) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_EraseHistory)(nil)
+	}
+	r := new(Command_EraseHistory)
+	r.EraseHistory = m.EraseHistory.CloneVT()
+	return r
+}
+
 func (m *RepairTimes) CloneVT() *RepairTimes {
 	if m == nil {
 		return (*RepairTimes)(nil)
@@ -1052,6 +1061,31 @@ func (this *Command_RecordAccesses) EqualVT(thatIface isCommand_Action) bool {
 		}
 		if q == nil {
 			q = &namespacepb.ReportAccessesRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_EraseHistory) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_EraseHistory)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.EraseHistory, that.EraseHistory; p != q {
+		if p == nil {
+			p = &EraseHistoryRequest{}
+		}
+		if q == nil {
+			q = &EraseHistoryRequest{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2018,6 +2052,27 @@ func (m *Command_RecordAccesses) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_EraseHistory) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_EraseHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.EraseHistory != nil {
+		size, err := m.EraseHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x92
 	}
 	return len(dAtA) - i, nil
 }
@@ -3263,6 +3318,18 @@ func (m *Command_RecordAccesses) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_EraseHistory) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.EraseHistory != nil {
+		l = m.EraseHistory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *RepairTimes) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4421,6 +4488,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Action = &Command_RecordAccesses{RecordAccesses: v}
+			}
+			iNdEx = postIndex
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraseHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*Command_EraseHistory); ok {
+				if err := oneof.EraseHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &EraseHistoryRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &Command_EraseHistory{EraseHistory: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -35,12 +35,13 @@ type bucket struct {
 
 // openBucket contacts only the given endpoint. In particular, it asks no instance metadata service for credentials.
 func openBucket(ctx context.Context, options Options) (_ backend, location string, _ error) {
-	rest, isS3 := strings.CutPrefix(options.Location, "s3://")
+	location, recordedEndpoint, _ := strings.Cut(options.Location, " at ")
+	rest, isS3 := strings.CutPrefix(location, "s3://")
 	name, prefix, _ := strings.Cut(rest, "/")
 	if !isS3 || name == "" {
 		return nil, "", errors.New("expected a directory or s3://BUCKET/PREFIX")
 	}
-	rawEndpoint := cmp.Or(options.S3Endpoint, os.Getenv("AWS_ENDPOINT_URL"))
+	rawEndpoint := cmp.Or(recordedEndpoint, options.S3Endpoint, os.Getenv("AWS_ENDPOINT_URL"))
 	endpoint, err := url.Parse(rawEndpoint)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, "", fmt.Errorf("the endpoint is %q; set --s3-endpoint or AWS_ENDPOINT_URL to https://HOST[:PORT]",
@@ -66,7 +67,7 @@ func openBucket(ctx context.Context, options Options) (_ backend, location strin
 	if exists, err := b.client.BucketExists(ctx, name); err != nil || !exists {
 		return nil, "", cmp.Or(err, fmt.Errorf("the bucket %q does not exist; create it", name))
 	}
-	return b, fmt.Sprintf("s3://%s at %s", path.Join(name, b.prefix), endpoint.Host), nil
+	return b, fmt.Sprintf("s3://%s at %s", path.Join(name, b.prefix), endpoint.Scheme+"://"+endpoint.Host), nil
 }
 
 func convertS3Error(err error) error {

@@ -47,7 +47,7 @@ type backend interface {
 
 // Options describes a target.
 type Options struct {
-	// Location is a directory, or s3://BUCKET/PREFIX.
+	// Location is a directory, s3://BUCKET/PREFIX, or the Location of a Target.
 	Location string
 	// S3Endpoint is a URL. The default is $AWS_ENDPOINT_URL.
 	S3Endpoint string
