@@ -45,3 +45,6 @@ uses `MDB_NOLOCK` on a file of any name. The calls are from `strace` of LMDB 0.9
 
 The fix gives up B's promise for the files that it recognizes, on one mount. Recognizing all by content would put a block read into every open.
 On another mount the new bytes would be wrong for A too: the writer cannot see its running transaction, and reuses its pages.
+
+**Checked** by a second model against `fuse_file_mmap` of Linux 6.1 and 6.12. The proof holds: A and B need opposite results from the same requests.
+It rests on B's promise. On the writer's mount, recognition by content could serve A, but only by giving up that promise for every LMDB file.
