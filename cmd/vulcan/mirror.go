@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -73,6 +74,9 @@ administrator's credentials.`,
 			if opened.HasCreatedKey {
 				fmt.Fprintf(os.Stderr, "Created the key file %s. Keep a copy of it off site: "+
 					"without it, the target cannot be read.\n", options.KeyFile)
+			}
+			if push.KeyFile, err = filepath.Abs(options.KeyFile); err != nil {
+				return err
 			}
 			report, finish := startTransferBar("sending")
 			push.Target, push.Location, push.ReportProgress = opened, opened.Location, report

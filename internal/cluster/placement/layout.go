@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
@@ -108,7 +109,7 @@ func (l *layout) getCandidates(group Group, count int) []*Node {
 // appendRound appends up to count nodes that are not yet candidates, from
 // distinct failure domains, in descending order of score.
 func (l *layout) appendRound(candidates []*Node, group Group, count int) []*Node {
-	var buffer [CandidateCount + 1]scoredMember
+	var buffer [fragment.Count + 1]scoredMember
 	best := buffer[:0]
 	threshold := 0.0
 	for index := range l.members {

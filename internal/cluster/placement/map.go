@@ -206,10 +206,12 @@ func (m *Map) ListOwnedGroups(id ids.NodeID) (groups []Group) {
 // GetHolders returns every node that may hold a saved block of group (B3): the
 // current candidates, then the other candidates of each map since the cluster
 // was last clean.
-func (m *Map) GetHolders(group Group) []*Node {
-	holders := m.GetCandidates(group)
+func (m *Map) GetHolders(group Group) []*Node { return m.listHolders(group, CandidateCount) }
+
+func (m *Map) listHolders(group Group, candidateCount int) []*Node {
+	holders := m.history[0].getLayout().getCandidates(group, candidateCount)
 	for _, entry := range m.history[1:] {
-		for _, node := range entry.getLayout().getCandidates(group, CandidateCount) {
+		for _, node := range entry.getLayout().getCandidates(group, candidateCount) {
 			if !isRemoved(node) && !slices.Contains(holders, node) {
 				holders = append(holders, node)
 			}
@@ -221,12 +223,16 @@ func (m *Map) GetHolders(group Group) []*Node {
 // IsStale reports whether version may predate the last change to the candidate
 // list of group. A storage node refuses a put with such a map version (B3).
 func (m *Map) IsStale(group Group, version ids.MapVersion) bool {
+	return m.hasListChanged(group, CandidateCount, version)
+}
+
+func (m *Map) hasListChanged(group Group, candidateCount int, version ids.MapVersion) bool {
 	if version >= m.history[0].version {
 		return false
 	}
-	candidates := m.GetCandidates(group)
+	candidates := m.history[0].getLayout().getCandidates(group, candidateCount)
 	for _, entry := range m.history[1:] {
-		if !slices.Equal(candidates, entry.getLayout().getCandidates(group, CandidateCount)) {
+		if !slices.Equal(candidates, entry.getLayout().getCandidates(group, candidateCount)) {
 			return true
 		}
 		if version >= entry.version {

@@ -151,10 +151,11 @@ func (store *Store) copyBlocks(blocks []liveBlock) error {
 		if fserr.Is(err, fserr.Corrupt) {
 			err = store.setCorrupt(live.hash, live.location, true)
 		} else if err == nil {
-			copied := &record{recordHeader: recordHeader{live.hash, live.length, live.stamp}, source: &live.location}
+			header := recordHeader{live.hash, live.length, live.stamp, live.kind}
+			copied := &record{recordHeader: header, source: &live.location}
 			copied.tree, copied.data = splitBody(body, live.length)
 			records = append(records, copied)
-			if verifyBody(live.hash, body, live.length) != nil {
+			if verifyBody(live.hash, body, live.length, live.kind) != nil {
 				err = store.setCorrupt(live.hash, live.location, true)
 			}
 		}

@@ -50,17 +50,22 @@ type entry struct {
 	corrupt bool
 	// isUnverified excludes corrupt.
 	isUnverified bool
+	kind         Kind
 }
 
 // The verification states of an entry, other than 0. Release 0.4.0 takes both for stateCorrupt.
 const (
 	stateCorrupt    = 1
 	stateUnverified = 2
+	// The bits of that field from kindShift on have the Kind.
+	kindShift = 2
+	stateMask = 1<<kindShift - 1
 )
 
 func (entry entry) toInfo(hash block.Hash) Info {
 	return Info{
 		Hash: hash, Length: entry.length, Stamp: entry.stamp, Corrupt: entry.corrupt, IsUnverified: entry.isUnverified,
+		Kind: entry.kind,
 	}
 }
 
@@ -290,7 +295,8 @@ func (fields *entryFields) toEntry() entry {
 		location: location{segmentID(fields[0]), int64(fields[1])},
 		length:   int(fields[2]),
 		stamp:    ids.Epoch(fields[3]),
-		corrupt:  fields[4] == stateCorrupt, isUnverified: fields[4] == stateUnverified,
+		corrupt:  fields[4]&stateMask == stateCorrupt, isUnverified: fields[4]&stateMask == stateUnverified,
+		kind: Kind(fields[4] >> kindShift),
 	}
 }
 
@@ -302,7 +308,7 @@ func encodeEntry(entry entry) []byte {
 		state = stateUnverified
 	}
 	return encodeVarints(uint64(entry.segment), uint64(entry.offset),
-		uint64(entry.length), uint64(entry.stamp), state)
+		uint64(entry.length), uint64(entry.stamp), state|uint64(entry.kind)<<kindShift)
 }
 
 func readEntry(reader pebble.Reader, hash block.Hash) (entry, bool, error) {

@@ -80,21 +80,24 @@ func (store *Store) Put(hash block.Hash, data []byte, stamp ids.Epoch, hint Cach
 	if actual := block.BuildTree(tree, data); actual != hash {
 		return 0, fserr.New(fserr.Corrupt, "block %s: the %d bytes received have hash %s", hash, len(data), actual)
 	}
+	written := &record{recordHeader: recordHeader{hash: hash, length: len(data), stamp: stamp}, tree: tree, data: data}
+	return store.putRecord(written, selectAppender(len(data), hint))
+}
+
+func (store *Store) putRecord(written *record, target appenderID) (ids.Epoch, error) {
 	if err := store.acquire(); err != nil {
 		return 0, err
 	}
 	defer store.release()
-
-	written := &record{recordHeader: recordHeader{hash: hash, length: len(data), stamp: stamp}, tree: tree, data: data}
 	if reusedStamp, isReused, err := store.reuseCopy(written); isReused || err != nil {
 		return reusedStamp, err
 	}
-	size := getRecordSize(len(data))
+	size := getRecordSize(written.length)
 	defer store.pendingBytes.Add(-size)
 	if err := store.checkSpace(store.pendingBytes.Add(size)); err != nil {
 		return 0, err
 	}
-	err := store.appendRecords(selectAppender(len(data), hint), written)
+	err := store.appendRecords(target, written)
 	return written.stamp, err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 )
 
@@ -38,17 +39,7 @@ func (store *Store) findEntry(hash block.Hash) (entry, error) {
 // are not verified, and a corrupt copy is served too: the range may be intact.
 // ctx ends only the wait behind other reads.
 func (store *Store) Read(ctx context.Context, hash block.Hash, offset, length int) ([]byte, error) {
-	select {
-	case store.readLimits.reads <- struct{}{}:
-		defer func() { <-store.readLimits.reads }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if err := store.acquire(); err != nil {
-		return nil, err
-	}
-	defer store.release()
-	_, payload, err := store.readBlock(hash, func(existing entry) ([]byte, error) {
+	return store.readPayload(ctx, hash, func(existing entry) ([]byte, error) {
 		if length == 0 {
 			length = existing.length
 		}
@@ -62,6 +53,23 @@ func (store *Store) Read(ctx context.Context, hash block.Hash, offset, length in
 		}
 		return payload, err
 	})
+}
+
+// readPayload is readBlock for a get.
+func (store *Store) readPayload(
+	ctx context.Context, hash block.Hash, read func(entry) ([]byte, error),
+) ([]byte, error) {
+	select {
+	case store.readLimits.reads <- struct{}{}:
+		defer func() { <-store.readLimits.reads }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if err := store.acquire(); err != nil {
+		return nil, err
+	}
+	defer store.release()
+	_, payload, err := store.readBlock(hash, read)
 	if err == nil {
 		store.readBytes.Add(uint64(max(len(payload), minActivityBytes)))
 	}
@@ -78,7 +86,7 @@ func (store *Store) Verify(hash block.Hash) (Info, error) {
 	defer store.release()
 	existing, _, err := store.readBlock(hash, func(existing entry) ([]byte, error) {
 		return nil, store.checkBodyOnDevice(existing, func(body []byte) error {
-			return verifyBody(hash, body, existing.length)
+			return verifyBody(hash, body, existing.length, existing.kind)
 		})
 	})
 	if err == nil && (existing.corrupt || existing.isUnverified) {
@@ -147,8 +155,11 @@ func splitBody(body []byte, blockLength int) (tree, data []byte) {
 	return body[:treeSize], body[treeSize:]
 }
 
-func verifyBody(hash block.Hash, body []byte, blockLength int) error {
+func verifyBody(hash block.Hash, body []byte, blockLength int, kind Kind) error {
 	tree, data := splitBody(body, blockLength)
+	if kind != 0 {
+		return fragment.Verify(hash, data)
+	}
 	expectedTree := bufpool.Get(len(tree))
 	defer bufpool.Put(expectedTree)
 	if block.BuildTree(expectedTree, data) != hash || !bytes.Equal(tree, expectedTree) {

@@ -10,13 +10,14 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 // A segment is a segment header followed by records. Integers are little-endian.
 //
 //	segment header: | "VULCSEG\n" | version u32 | CRC-32C u32 |
-//	record:         | "VBLK" | length u32 | stamp u64 | hash [32] | CRC-32C u32 | hash tree | block |
+//	record:         | "VBLK" | length u24 | kind u8 | stamp u64 | hash [32] | CRC-32C u32 | hash tree | block |
 //
 // A record with a length of 0 is a stamp record: it has no body and raises the
 // stamp of an existing block. A record's checksum covers its header, segment
@@ -48,6 +49,7 @@ type recordHeader struct {
 	hash   block.Hash
 	length int
 	stamp  ids.Epoch
+	kind   Kind
 }
 
 // getRecordSize returns the size of the record of a block of blockLength bytes.
@@ -86,7 +88,7 @@ func computeHeaderChecksum(covered []byte, at location) uint32 {
 func appendRecordHeader(buffer []byte, header recordHeader, at location) []byte {
 	start := len(buffer)
 	buffer = append(buffer, recordMagic...)
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(header.length))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(header.length)|uint32(header.kind)<<24)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(header.stamp))
 	buffer = append(buffer, header.hash[:]...)
 	return binary.LittleEndian.AppendUint32(buffer, computeHeaderChecksum(buffer[start:], at))
@@ -94,14 +96,15 @@ func appendRecordHeader(buffer []byte, header recordHeader, at location) []byte 
 
 func decodeRecordHeader(encoded []byte, at location) (header recordHeader, ok bool) {
 	covered, checksum := encoded[:recordHeaderSize-checksumSize], encoded[recordHeaderSize-checksumSize:]
-	length := binary.LittleEndian.Uint32(encoded[4:])
-	if !bytes.HasPrefix(encoded, []byte(recordMagic)) || length > block.MaxSize ||
+	length, kind := binary.LittleEndian.Uint32(encoded[4:])&(1<<24-1), Kind(encoded[7])
+	if !bytes.HasPrefix(encoded, []byte(recordMagic)) || length > block.MaxSize || kind > fragment.Count ||
 		computeHeaderChecksum(covered, at) != binary.LittleEndian.Uint32(checksum) {
 		return recordHeader{}, false
 	}
 	return recordHeader{
 		hash:   block.Hash(encoded[16:]),
 		length: int(length),
+		kind:   kind,
 		stamp:  ids.Epoch(binary.LittleEndian.Uint64(encoded[8:])),
 	}, true
 }

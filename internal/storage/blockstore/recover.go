@@ -359,7 +359,7 @@ func (replay *replay) checkBody(update *indexUpdate, replayed *record) (isIntact
 	body, err := replay.store.readBody(candidate)
 	defer bufpool.Put(body)
 	if err == nil {
-		err = verifyBody(replayed.hash, body, replayed.length)
+		err = verifyBody(replayed.hash, body, replayed.length, replayed.kind)
 	}
 	if fserr.Is(err, fserr.Corrupt) {
 		return false, nil

@@ -71,6 +71,7 @@ type Info struct {
 	Corrupt bool
 	// IsUnverified is set if nothing has verified the copy since a rebuild of the index.
 	IsUnverified bool
+	Kind         Kind
 }
 
 // Store is a block store. Its methods may be called concurrently.

@@ -124,7 +124,7 @@ func (update *indexUpdate) applyRecord(record *record) error {
 	next := previous
 	next.stamp = max(previous.stamp, record.stamp)
 	if !isStampRecord {
-		next.location, next.length = record.at, record.length
+		next.location, next.length, next.kind = record.at, record.length, record.kind
 		next.corrupt = isRelocation && previous.corrupt
 		next.isUnverified = record.isUnverified || isRelocation && previous.isUnverified
 		update.addLiveRecords(next, 1)

@@ -97,8 +97,17 @@ func (set *Set) Verify(hash block.Hash) (blockstore.Info, error) {
 
 // Put stores a block on the disk that has it already, or else on the first ranked disk that accepts it.
 func (set *Set) Put(hash block.Hash, data []byte, stamp ids.Epoch, hint blockstore.CacheHint) (ids.Epoch, error) {
+	return set.putOnDisk(hash, data, stamp,
+		func(store *blockstore.Store, data []byte, stamp ids.Epoch) (ids.Epoch, error) {
+			return store.Put(hash, data, stamp, hint)
+		})
+}
+
+func (set *Set) putOnDisk(
+	hash block.Hash, data []byte, stamp ids.Epoch, put func(*blockstore.Store, []byte, ids.Epoch) (ids.Epoch, error),
+) (ids.Epoch, error) {
 	if !set.hasSeveralDisks() {
-		return set.attached.Load()[0].store.Put(hash, data, stamp, hint)
+		return put(set.attached.Load()[0].store, data, stamp)
 	}
 	disks := set.rankDisks(hash)
 	if existing, err := set.findCopy(hash); err == nil {
@@ -111,7 +120,7 @@ func (set *Set) Put(hash block.Hash, data []byte, stamp ids.Epoch, hint blocksto
 		copy(private, data)
 		storedStamp, err := callDisk(target, func(disk *disk) (ids.Epoch, error) {
 			defer bufpool.Put(private)
-			return disk.store.Put(hash, private, stamp, hint)
+			return put(disk.store, private, stamp)
 		})
 		if !fserr.Is(err, fserr.NoSpace) && !fserr.Is(err, fserr.Unavailable) && !isUnclassified(err) {
 			return storedStamp, err

@@ -22,7 +22,9 @@ type SeriesStore interface {
 type Push struct {
 	Target Target
 	// Location is the name under which the cluster records Target.
-	Location  string
+	Location string
+	// KeyFile is the absolute path that the cluster records with it.
+	KeyFile   string
 	ClusterID string
 	Path      string
 	// Series has the snapshots to send.
@@ -96,7 +98,7 @@ func (p *pusher) listSelectedSnapshots() (roots []Root) {
 
 // pushSnapshot skips a snapshot that is among recorded, or that is deleted meanwhile.
 func (p *pusher) pushSnapshot(ctx context.Context, root Root, recorded []Root) (isSent bool, err error) {
-	done := &snapshotpb.Mirror{Location: p.Location, PushedTimeNs: root.Snapshot.TimeNs}
+	done := &snapshotpb.Mirror{Location: p.Location, KeyFile: p.KeyFile, PushedTimeNs: root.Snapshot.TimeNs}
 	isSame := func(other Root) bool { return other.ID == root.ID && other.Err == nil }
 	if !p.IsRepair && slices.ContainsFunc(recorded, isSame) {
 		p.base = root.Snapshot.Root
@@ -107,7 +109,7 @@ func (p *pusher) pushSnapshot(ctx context.Context, root Root, recorded []Root) (
 			p.base = other.Snapshot.Root
 		}
 	}
-	active := &snapshotpb.Mirror{Location: p.Location, ActiveSnapshot: root.Snapshot.Name}
+	active := &snapshotpb.Mirror{Location: p.Location, KeyFile: p.KeyFile, ActiveSnapshot: root.Snapshot.Name}
 	err = p.Store.SetMirror(ctx, root.Series, active)
 	if err == nil {
 		err = transferNewBlocks(ctx, snapshottree.NewNodeReader(p), p.base, root.Snapshot.Root, p.sendBlock)
@@ -117,7 +119,7 @@ func (p *pusher) pushSnapshot(ctx context.Context, root Root, recorded []Root) (
 		if readErr != nil || root.Snapshot.EqualVT(series.FindSnapshot(root.Snapshot.Name)) {
 			return false, err
 		}
-		return false, p.Store.SetMirror(ctx, root.Series, &snapshotpb.Mirror{Location: p.Location})
+		return false, p.Store.SetMirror(ctx, root.Series, &snapshotpb.Mirror{Location: p.Location, KeyFile: p.KeyFile})
 	}
 	encoded, err := root.MarshalVT()
 	if err == nil {
@@ -134,7 +136,8 @@ func (p *pusher) pushSnapshot(ctx context.Context, root Root, recorded []Root) (
 func (p *pusher) confirmMirror(ctx context.Context, directory uint64, done *snapshotpb.Mirror) error {
 	for _, series := range p.Series {
 		known := series.FindMirror(p.Location)
-		isOutdated := known.GetPushedTimeNs() < done.PushedTimeNs || known.GetActiveSnapshot() != ""
+		isOutdated := known.GetPushedTimeNs() < done.PushedTimeNs || known.GetActiveSnapshot() != "" ||
+			known.GetKeyFile() != done.KeyFile
 		if series.Directory == directory && isOutdated {
 			return p.Store.SetMirror(ctx, directory, done)
 		}

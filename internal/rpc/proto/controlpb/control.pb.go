@@ -802,7 +802,9 @@ type StorageReport struct {
 	// The requested blocks that have three copies on other nodes. 0 if the node has stopped receiving them.
 	HandoffBlockCount uint64 `protobuf:"varint,21,opt,name=handoff_block_count,json=handoffBlockCount,proto3" json:"handoff_block_count,omitempty"`
 	// The highest stamp of a block in the sweep of swept_epoch.
-	HighestStamp  uint64 `protobuf:"varint,22,opt,name=highest_stamp,json=highestStamp,proto3" json:"highest_stamp,omitempty"`
+	HighestStamp uint64 `protobuf:"varint,22,opt,name=highest_stamp,json=highestStamp,proto3" json:"highest_stamp,omitempty"`
+	// Absent until the node has counted, and while the map has no coding.
+	Coding        *CodingReport `protobuf:"bytes,40,opt,name=coding,proto3" json:"coding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +993,111 @@ func (x *StorageReport) GetHighestStamp() uint64 {
 	return 0
 }
 
+func (x *StorageReport) GetCoding() *CodingReport {
+	if x != nil {
+		return x.Coding
+	}
+	return nil
+}
+
+// CodingReport counts what one storage node has. Its block_count includes the fragments, and its
+// degraded_block_count the fragments of incomplete stripes.
+type CodingReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FragmentCount uint64                 `protobuf:"varint,1,opt,name=fragment_count,json=fragmentCount,proto3" json:"fragment_count,omitempty"`
+	// The stored lengths of the fragments.
+	FragmentBytes uint64 `protobuf:"varint,2,opt,name=fragment_bytes,json=fragmentBytes,proto3" json:"fragment_bytes,omitempty"`
+	// The lengths of the data slices. The sum over all nodes is the size of the coded blocks.
+	CodedBytes uint64 `protobuf:"varint,3,opt,name=coded_bytes,json=codedBytes,proto3" json:"coded_bytes,omitempty"`
+	// The full copies that are long and old enough for conversion.
+	ColdCopyCount uint64 `protobuf:"varint,4,opt,name=cold_copy_count,json=coldCopyCount,proto3" json:"cold_copy_count,omitempty"`
+	ColdCopyBytes uint64 `protobuf:"varint,5,opt,name=cold_copy_bytes,json=coldCopyBytes,proto3" json:"cold_copy_bytes,omitempty"`
+	// The GCCycle.epoch and the Coding.changed_version under which the node counted.
+	CycleEpoch     uint64 `protobuf:"varint,6,opt,name=cycle_epoch,json=cycleEpoch,proto3" json:"cycle_epoch,omitempty"`
+	ChangedVersion uint64 `protobuf:"varint,7,opt,name=changed_version,json=changedVersion,proto3" json:"changed_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CodingReport) Reset() {
+	*x = CodingReport{}
+	mi := &file_controlpb_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CodingReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CodingReport) ProtoMessage() {}
+
+func (x *CodingReport) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CodingReport.ProtoReflect.Descriptor instead.
+func (*CodingReport) Descriptor() ([]byte, []int) {
+	return file_controlpb_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CodingReport) GetFragmentCount() uint64 {
+	if x != nil {
+		return x.FragmentCount
+	}
+	return 0
+}
+
+func (x *CodingReport) GetFragmentBytes() uint64 {
+	if x != nil {
+		return x.FragmentBytes
+	}
+	return 0
+}
+
+func (x *CodingReport) GetCodedBytes() uint64 {
+	if x != nil {
+		return x.CodedBytes
+	}
+	return 0
+}
+
+func (x *CodingReport) GetColdCopyCount() uint64 {
+	if x != nil {
+		return x.ColdCopyCount
+	}
+	return 0
+}
+
+func (x *CodingReport) GetColdCopyBytes() uint64 {
+	if x != nil {
+		return x.ColdCopyBytes
+	}
+	return 0
+}
+
+func (x *CodingReport) GetCycleEpoch() uint64 {
+	if x != nil {
+		return x.CycleEpoch
+	}
+	return 0
+}
+
+func (x *CodingReport) GetChangedVersion() uint64 {
+	if x != nil {
+		return x.ChangedVersion
+	}
+	return 0
+}
+
 // DiskReport is the condition of one data directory of a storage node.
 type DiskReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1009,7 +1116,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_controlpb_control_proto_msgTypes[11]
+	mi := &file_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1128,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[11]
+	mi := &file_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1141,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DiskReport) GetDirectory() string {
@@ -1103,7 +1210,7 @@ type TransferReport struct {
 
 func (x *TransferReport) Reset() {
 	*x = TransferReport{}
-	mi := &file_controlpb_control_proto_msgTypes[12]
+	mi := &file_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1222,7 @@ func (x *TransferReport) String() string {
 func (*TransferReport) ProtoMessage() {}
 
 func (x *TransferReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[12]
+	mi := &file_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1235,7 @@ func (x *TransferReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferReport.ProtoReflect.Descriptor instead.
 func (*TransferReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransferReport) GetPeerId() uint32 {
@@ -1186,7 +1293,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1305,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1318,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatRequest) GetNodeId() uint32 {
@@ -1282,7 +1389,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1401,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1414,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeartbeatResponse) GetMap() *ClusterMap {
@@ -1356,7 +1463,7 @@ type MetadataHeartbeatRequest struct {
 
 func (x *MetadataHeartbeatRequest) Reset() {
 	*x = MetadataHeartbeatRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1475,7 @@ func (x *MetadataHeartbeatRequest) String() string {
 func (*MetadataHeartbeatRequest) ProtoMessage() {}
 
 func (x *MetadataHeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1488,7 @@ func (x *MetadataHeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataHeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*MetadataHeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MetadataHeartbeatRequest) GetNodeId() uint32 {
@@ -1509,7 +1616,7 @@ type MetadataDiskReport struct {
 
 func (x *MetadataDiskReport) Reset() {
 	*x = MetadataDiskReport{}
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1628,7 @@ func (x *MetadataDiskReport) String() string {
 func (*MetadataDiskReport) ProtoMessage() {}
 
 func (x *MetadataDiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1641,7 @@ func (x *MetadataDiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataDiskReport.ProtoReflect.Descriptor instead.
 func (*MetadataDiskReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MetadataDiskReport) GetAvailableBytes() uint64 {
@@ -1628,7 +1735,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_controlpb_control_proto_msgTypes[17]
+	mi := &file_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1747,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[17]
+	mi := &file_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1760,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupReport) GetGroupId() uint32 {
@@ -1722,7 +1829,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[18]
+	mi := &file_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1841,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[18]
+	mi := &file_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1854,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetUsageRequest) GetProject() uint64 {
@@ -1773,7 +1880,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_controlpb_control_proto_msgTypes[19]
+	mi := &file_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1892,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[19]
+	mi := &file_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1905,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Usage) GetCapacityBytes() uint64 {
@@ -1853,7 +1960,7 @@ type RecordNamesRequest struct {
 
 func (x *RecordNamesRequest) Reset() {
 	*x = RecordNamesRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[20]
+	mi := &file_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1972,7 @@ func (x *RecordNamesRequest) String() string {
 func (*RecordNamesRequest) ProtoMessage() {}
 
 func (x *RecordNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[20]
+	mi := &file_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1985,7 @@ func (x *RecordNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordNamesRequest.ProtoReflect.Descriptor instead.
 func (*RecordNamesRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordNamesRequest) GetCertificates() []*CertificateRecord {
@@ -1918,7 +2025,7 @@ type RecordNamesResponse struct {
 
 func (x *RecordNamesResponse) Reset() {
 	*x = RecordNamesResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[21]
+	mi := &file_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2037,7 @@ func (x *RecordNamesResponse) String() string {
 func (*RecordNamesResponse) ProtoMessage() {}
 
 func (x *RecordNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[21]
+	mi := &file_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2050,7 @@ func (x *RecordNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordNamesResponse.ProtoReflect.Descriptor instead.
 func (*RecordNamesResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordNamesResponse) GetRestoreAttempt() uint64 {
@@ -2018,7 +2125,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0eis_disk_change\x18\x14 \x01(\bR\fisDiskChange\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xac\a\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xe2\a\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -2047,7 +2154,18 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x17unavailable_block_count\x18\x13 \x01(\x04R\x15unavailableBlockCount\x120\n" +
 	"\x05disks\x18\x14 \x03(\v2\x1a.vulcan.control.DiskReportR\x05disks\x12.\n" +
 	"\x13handoff_block_count\x18\x15 \x01(\x04R\x11handoffBlockCount\x12#\n" +
-	"\rhighest_stamp\x18\x16 \x01(\x04R\fhighestStamp\"\x81\x02\n" +
+	"\rhighest_stamp\x18\x16 \x01(\x04R\fhighestStamp\x124\n" +
+	"\x06coding\x18( \x01(\v2\x1c.vulcan.control.CodingReportR\x06coding\"\x97\x02\n" +
+	"\fCodingReport\x12%\n" +
+	"\x0efragment_count\x18\x01 \x01(\x04R\rfragmentCount\x12%\n" +
+	"\x0efragment_bytes\x18\x02 \x01(\x04R\rfragmentBytes\x12\x1f\n" +
+	"\vcoded_bytes\x18\x03 \x01(\x04R\n" +
+	"codedBytes\x12&\n" +
+	"\x0fcold_copy_count\x18\x04 \x01(\x04R\rcoldCopyCount\x12&\n" +
+	"\x0fcold_copy_bytes\x18\x05 \x01(\x04R\rcoldCopyBytes\x12\x1f\n" +
+	"\vcycle_epoch\x18\x06 \x01(\x04R\n" +
+	"cycleEpoch\x12'\n" +
+	"\x0fchanged_version\x18\a \x01(\x04R\x0echangedVersion\"\x81\x02\n" +
 	"\n" +
 	"DiskReport\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x14\n" +
@@ -2149,7 +2267,7 @@ func file_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_controlpb_control_proto_rawDescData
 }
 
-var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_controlpb_control_proto_goTypes = []any{
 	(*GetMapRequest)(nil),            // 0: vulcan.control.GetMapRequest
 	(*GetMapResponse)(nil),           // 1: vulcan.control.GetMapResponse
@@ -2162,43 +2280,45 @@ var file_controlpb_control_proto_goTypes = []any{
 	(*RegisterStorageRequest)(nil),   // 8: vulcan.control.RegisterStorageRequest
 	(*RegisterStorageResponse)(nil),  // 9: vulcan.control.RegisterStorageResponse
 	(*StorageReport)(nil),            // 10: vulcan.control.StorageReport
-	(*DiskReport)(nil),               // 11: vulcan.control.DiskReport
-	(*TransferReport)(nil),           // 12: vulcan.control.TransferReport
-	(*HeartbeatRequest)(nil),         // 13: vulcan.control.HeartbeatRequest
-	(*HeartbeatResponse)(nil),        // 14: vulcan.control.HeartbeatResponse
-	(*MetadataHeartbeatRequest)(nil), // 15: vulcan.control.MetadataHeartbeatRequest
-	(*MetadataDiskReport)(nil),       // 16: vulcan.control.MetadataDiskReport
-	(*GroupReport)(nil),              // 17: vulcan.control.GroupReport
-	(*GetUsageRequest)(nil),          // 18: vulcan.control.GetUsageRequest
-	(*Usage)(nil),                    // 19: vulcan.control.Usage
-	(*RecordNamesRequest)(nil),       // 20: vulcan.control.RecordNamesRequest
-	(*RecordNamesResponse)(nil),      // 21: vulcan.control.RecordNamesResponse
-	(*ClusterMap)(nil),               // 22: vulcan.control.ClusterMap
-	(*CensusAnswer)(nil),             // 23: vulcan.control.CensusAnswer
-	(*SegmentCounts)(nil),            // 24: vulcan.control.SegmentCounts
-	(*GCCycle)(nil),                  // 25: vulcan.control.GCCycle
-	(*CertificateRecord)(nil),        // 26: vulcan.control.CertificateRecord
+	(*CodingReport)(nil),             // 11: vulcan.control.CodingReport
+	(*DiskReport)(nil),               // 12: vulcan.control.DiskReport
+	(*TransferReport)(nil),           // 13: vulcan.control.TransferReport
+	(*HeartbeatRequest)(nil),         // 14: vulcan.control.HeartbeatRequest
+	(*HeartbeatResponse)(nil),        // 15: vulcan.control.HeartbeatResponse
+	(*MetadataHeartbeatRequest)(nil), // 16: vulcan.control.MetadataHeartbeatRequest
+	(*MetadataDiskReport)(nil),       // 17: vulcan.control.MetadataDiskReport
+	(*GroupReport)(nil),              // 18: vulcan.control.GroupReport
+	(*GetUsageRequest)(nil),          // 19: vulcan.control.GetUsageRequest
+	(*Usage)(nil),                    // 20: vulcan.control.Usage
+	(*RecordNamesRequest)(nil),       // 21: vulcan.control.RecordNamesRequest
+	(*RecordNamesResponse)(nil),      // 22: vulcan.control.RecordNamesResponse
+	(*ClusterMap)(nil),               // 23: vulcan.control.ClusterMap
+	(*CensusAnswer)(nil),             // 24: vulcan.control.CensusAnswer
+	(*SegmentCounts)(nil),            // 25: vulcan.control.SegmentCounts
+	(*GCCycle)(nil),                  // 26: vulcan.control.GCCycle
+	(*CertificateRecord)(nil),        // 27: vulcan.control.CertificateRecord
 }
 var file_controlpb_control_proto_depIdxs = []int32{
-	22, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
-	23, // 1: vulcan.control.RenewSessionRequest.census_answer:type_name -> vulcan.control.CensusAnswer
-	22, // 2: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
-	22, // 3: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
-	12, // 4: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
-	11, // 5: vulcan.control.StorageReport.disks:type_name -> vulcan.control.DiskReport
-	24, // 6: vulcan.control.TransferReport.segments:type_name -> vulcan.control.SegmentCounts
-	10, // 7: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
-	22, // 8: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
-	25, // 9: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
-	17, // 10: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
-	16, // 11: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
-	17, // 12: vulcan.control.MetadataHeartbeatRequest.followed_groups:type_name -> vulcan.control.GroupReport
-	26, // 13: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	23, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
+	24, // 1: vulcan.control.RenewSessionRequest.census_answer:type_name -> vulcan.control.CensusAnswer
+	23, // 2: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
+	23, // 3: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
+	13, // 4: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
+	12, // 5: vulcan.control.StorageReport.disks:type_name -> vulcan.control.DiskReport
+	11, // 6: vulcan.control.StorageReport.coding:type_name -> vulcan.control.CodingReport
+	25, // 7: vulcan.control.TransferReport.segments:type_name -> vulcan.control.SegmentCounts
+	10, // 8: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
+	23, // 9: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
+	26, // 10: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
+	18, // 11: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
+	17, // 12: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
+	18, // 13: vulcan.control.MetadataHeartbeatRequest.followed_groups:type_name -> vulcan.control.GroupReport
+	27, // 14: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_control_proto_init() }
@@ -2218,7 +2338,7 @@ func file_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_control_proto_rawDesc), len(file_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -259,6 +259,7 @@ func (m *StorageReport) CloneVT() *StorageReport {
 	r.UnavailableBlockCount = m.UnavailableBlockCount
 	r.HandoffBlockCount = m.HandoffBlockCount
 	r.HighestStamp = m.HighestStamp
+	r.Coding = m.Coding.CloneVT()
 	if rhs := m.Transfers; rhs != nil {
 		tmpContainer := make([]*TransferReport, len(rhs))
 		for k, v := range rhs {
@@ -281,6 +282,29 @@ func (m *StorageReport) CloneVT() *StorageReport {
 }
 
 func (m *StorageReport) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CodingReport) CloneVT() *CodingReport {
+	if m == nil {
+		return (*CodingReport)(nil)
+	}
+	r := new(CodingReport)
+	r.FragmentCount = m.FragmentCount
+	r.FragmentBytes = m.FragmentBytes
+	r.CodedBytes = m.CodedBytes
+	r.ColdCopyCount = m.ColdCopyCount
+	r.ColdCopyBytes = m.ColdCopyBytes
+	r.CycleEpoch = m.CycleEpoch
+	r.ChangedVersion = m.ChangedVersion
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CodingReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -976,11 +1000,51 @@ func (this *StorageReport) EqualVT(that *StorageReport) bool {
 	if this.HighestStamp != that.HighestStamp {
 		return false
 	}
+	if !this.Coding.EqualVT(that.Coding) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *StorageReport) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StorageReport)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CodingReport) EqualVT(that *CodingReport) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FragmentCount != that.FragmentCount {
+		return false
+	}
+	if this.FragmentBytes != that.FragmentBytes {
+		return false
+	}
+	if this.CodedBytes != that.CodedBytes {
+		return false
+	}
+	if this.ColdCopyCount != that.ColdCopyCount {
+		return false
+	}
+	if this.ColdCopyBytes != that.ColdCopyBytes {
+		return false
+	}
+	if this.CycleEpoch != that.CycleEpoch {
+		return false
+	}
+	if this.ChangedVersion != that.ChangedVersion {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CodingReport) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CodingReport)
 	if !ok {
 		return false
 	}
@@ -2112,6 +2176,18 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Coding != nil {
+		size, err := m.Coding.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.HighestStamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestStamp))
 		i--
@@ -2251,6 +2327,74 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.CapacityBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CapacityBytes))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *CodingReport) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CodingReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CodingReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedVersion))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.CycleEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CycleEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ColdCopyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ColdCopyBytes))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ColdCopyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ColdCopyCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.CodedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CodedBytes))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.FragmentBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentBytes))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FragmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentCount))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3465,6 +3609,41 @@ func (m *StorageReport) SizeVT() (n int) {
 	}
 	if m.HighestStamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestStamp))
+	}
+	if m.Coding != nil {
+		l = m.Coding.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CodingReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FragmentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FragmentCount))
+	}
+	if m.FragmentBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FragmentBytes))
+	}
+	if m.CodedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CodedBytes))
+	}
+	if m.ColdCopyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ColdCopyCount))
+	}
+	if m.ColdCopyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ColdCopyBytes))
+	}
+	if m.CycleEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CycleEpoch))
+	}
+	if m.ChangedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5932,6 +6111,226 @@ func (m *StorageReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HighestStamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Coding", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Coding == nil {
+				m.Coding = &CodingReport{}
+			}
+			if err := m.Coding.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CodingReport) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CodingReport: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CodingReport: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentCount", wireType)
+			}
+			m.FragmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentBytes", wireType)
+			}
+			m.FragmentBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CodedBytes", wireType)
+			}
+			m.CodedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CodedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdCopyCount", wireType)
+			}
+			m.ColdCopyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ColdCopyCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdCopyBytes", wireType)
+			}
+			m.ColdCopyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ColdCopyBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CycleEpoch", wireType)
+			}
+			m.CycleEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CycleEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedVersion", wireType)
+			}
+			m.ChangedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

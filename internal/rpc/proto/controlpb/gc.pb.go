@@ -39,7 +39,9 @@ type GCCycle struct {
 	// The version of the cluster map when the cycle began.
 	MapVersion uint64 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// A shard marked before it had reclaimed all that was due.
-	HasBacklog    bool `protobuf:"varint,8,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	HasBacklog bool `protobuf:"varint,8,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	// From format 6: a block with a stamp below this and below horizon is cold. 0 if none is.
+	ColdEpoch     uint64 `protobuf:"varint,40,opt,name=cold_epoch,json=coldEpoch,proto3" json:"cold_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *GCCycle) GetHasBacklog() bool {
 		return x.HasBacklog
 	}
 	return false
+}
+
+func (x *GCCycle) GetColdEpoch() uint64 {
+	if x != nil {
+		return x.ColdEpoch
+	}
+	return 0
 }
 
 // ShardMarks locates the marks of one shard in one cycle.
@@ -448,7 +457,7 @@ var File_controlpb_gc_proto protoreflect.FileDescriptor
 
 const file_controlpb_gc_proto_rawDesc = "" +
 	"\n" +
-	"\x12controlpb/gc.proto\x12\x0evulcan.control\"\xba\x02\n" +
+	"\x12controlpb/gc.proto\x12\x0evulcan.control\"\xd9\x02\n" +
 	"\aGCCycle\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x122\n" +
@@ -459,7 +468,9 @@ const file_controlpb_gc_proto_rawDesc = "" +
 	"\vmap_version\x18\a \x01(\x04R\n" +
 	"mapVersion\x12\x1f\n" +
 	"\vhas_backlog\x18\b \x01(\bR\n" +
-	"hasBacklog\"\x9f\x01\n" +
+	"hasBacklog\x12\x1d\n" +
+	"\n" +
+	"cold_epoch\x18( \x01(\x04R\tcoldEpoch\"\x9f\x01\n" +
 	"\n" +
 	"ShardMarks\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x18\n" +

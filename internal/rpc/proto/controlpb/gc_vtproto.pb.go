@@ -32,6 +32,7 @@ func (m *GCCycle) CloneVT() *GCCycle {
 	r.IsRequested = m.IsRequested
 	r.MapVersion = m.MapVersion
 	r.HasBacklog = m.HasBacklog
+	r.ColdEpoch = m.ColdEpoch
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardMarks, len(rhs))
 		for k, v := range rhs {
@@ -191,6 +192,9 @@ func (this *GCCycle) EqualVT(that *GCCycle) bool {
 		return false
 	}
 	if this.HasBacklog != that.HasBacklog {
+		return false
+	}
+	if this.ColdEpoch != that.ColdEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -363,6 +367,13 @@ func (m *GCCycle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ColdEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ColdEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HasBacklog {
 		i--
@@ -724,6 +735,9 @@ func (m *GCCycle) SizeVT() (n int) {
 	if m.HasBacklog {
 		n += 2
 	}
+	if m.ColdEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ColdEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1028,6 +1042,25 @@ func (m *GCCycle) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasBacklog = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdEpoch", wireType)
+			}
+			m.ColdEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ColdEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

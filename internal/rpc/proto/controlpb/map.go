@@ -96,6 +96,8 @@ func (x *ClusterMap) CopyHeader() *ClusterMap {
 		RecoveryVersion:   x.RecoveryVersion,
 		RestoreAttempt:    x.RestoreAttempt,
 		RestoredNs:        x.RestoredNs,
+		Coding:            x.Coding,
+		ErasureId:         x.ErasureId,
 	}
 }
 

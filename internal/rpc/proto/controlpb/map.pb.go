@@ -110,7 +110,11 @@ type ClusterMap struct {
 	// The number of restores that have begun in this unused cluster. Only the last can complete.
 	RestoreAttempt uint64 `protobuf:"varint,17,opt,name=restore_attempt,json=restoreAttempt,proto3" json:"restore_attempt,omitempty"`
 	// From format 4: the time of the last restore, which is later than that in its backup, or 0.
-	RestoredNs    int64 `protobuf:"fixed64,18,opt,name=restored_ns,json=restoredNs,proto3" json:"restored_ns,omitempty"`
+	RestoredNs int64 `protobuf:"fixed64,18,opt,name=restored_ns,json=restoredNs,proto3" json:"restored_ns,omitempty"`
+	// From format 6. Absent until erasure coding is first enabled.
+	Coding *Coding `protobuf:"bytes,40,opt,name=coding,proto3" json:"coding,omitempty"`
+	// From format 6: random, and changed by each erasure. A client then empties its disk cache.
+	ErasureId     uint64 `protobuf:"fixed64,41,opt,name=erasure_id,json=erasureId,proto3" json:"erasure_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +268,84 @@ func (x *ClusterMap) GetRestoredNs() int64 {
 	return 0
 }
 
+func (x *ClusterMap) GetCoding() *Coding {
+	if x != nil {
+		return x.Coding
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetErasureId() uint64 {
+	if x != nil {
+		return x.ErasureId
+	}
+	return 0
+}
+
+// Coding is the setting of erasure coding.
+type Coding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// While it is false, storage nodes convert stripes back to copies.
+	IsEnabled bool `protobuf:"varint,1,opt,name=is_enabled,json=isEnabled,proto3" json:"is_enabled,omitempty"`
+	// The age at which a block is cold.
+	AfterNs int64 `protobuf:"varint,2,opt,name=after_ns,json=afterNs,proto3" json:"after_ns,omitempty"`
+	// The map version at which is_enabled last changed. That map also raises repair_version.
+	ChangedVersion uint64 `protobuf:"varint,3,opt,name=changed_version,json=changedVersion,proto3" json:"changed_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Coding) Reset() {
+	*x = Coding{}
+	mi := &file_controlpb_map_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coding) ProtoMessage() {}
+
+func (x *Coding) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_map_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coding.ProtoReflect.Descriptor instead.
+func (*Coding) Descriptor() ([]byte, []int) {
+	return file_controlpb_map_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Coding) GetIsEnabled() bool {
+	if x != nil {
+		return x.IsEnabled
+	}
+	return false
+}
+
+func (x *Coding) GetAfterNs() int64 {
+	if x != nil {
+		return x.AfterNs
+	}
+	return 0
+}
+
+func (x *Coding) GetChangedVersion() uint64 {
+	if x != nil {
+		return x.ChangedVersion
+	}
+	return 0
+}
+
 // MetadataLayout assigns slots to shards and Raft groups to metadata nodes.
 type MetadataLayout struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -284,7 +366,7 @@ type MetadataLayout struct {
 
 func (x *MetadataLayout) Reset() {
 	*x = MetadataLayout{}
-	mi := &file_controlpb_map_proto_msgTypes[1]
+	mi := &file_controlpb_map_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +378,7 @@ func (x *MetadataLayout) String() string {
 func (*MetadataLayout) ProtoMessage() {}
 
 func (x *MetadataLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_map_proto_msgTypes[1]
+	mi := &file_controlpb_map_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +391,7 @@ func (x *MetadataLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataLayout.ProtoReflect.Descriptor instead.
 func (*MetadataLayout) Descriptor() ([]byte, []int) {
-	return file_controlpb_map_proto_rawDescGZIP(), []int{1}
+	return file_controlpb_map_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MetadataLayout) GetChangedVersion() uint64 {
@@ -369,7 +451,7 @@ type MetadataNode struct {
 
 func (x *MetadataNode) Reset() {
 	*x = MetadataNode{}
-	mi := &file_controlpb_map_proto_msgTypes[2]
+	mi := &file_controlpb_map_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +463,7 @@ func (x *MetadataNode) String() string {
 func (*MetadataNode) ProtoMessage() {}
 
 func (x *MetadataNode) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_map_proto_msgTypes[2]
+	mi := &file_controlpb_map_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +476,7 @@ func (x *MetadataNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataNode.ProtoReflect.Descriptor instead.
 func (*MetadataNode) Descriptor() ([]byte, []int) {
-	return file_controlpb_map_proto_rawDescGZIP(), []int{2}
+	return file_controlpb_map_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MetadataNode) GetId() uint32 {
@@ -449,7 +531,7 @@ type RaftGroup struct {
 
 func (x *RaftGroup) Reset() {
 	*x = RaftGroup{}
-	mi := &file_controlpb_map_proto_msgTypes[3]
+	mi := &file_controlpb_map_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +543,7 @@ func (x *RaftGroup) String() string {
 func (*RaftGroup) ProtoMessage() {}
 
 func (x *RaftGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_map_proto_msgTypes[3]
+	mi := &file_controlpb_map_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +556,7 @@ func (x *RaftGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftGroup.ProtoReflect.Descriptor instead.
 func (*RaftGroup) Descriptor() ([]byte, []int) {
-	return file_controlpb_map_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_map_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftGroup) GetNodeIds() []uint32 {
@@ -521,7 +603,7 @@ type StorageNode struct {
 
 func (x *StorageNode) Reset() {
 	*x = StorageNode{}
-	mi := &file_controlpb_map_proto_msgTypes[4]
+	mi := &file_controlpb_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +615,7 @@ func (x *StorageNode) String() string {
 func (*StorageNode) ProtoMessage() {}
 
 func (x *StorageNode) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_map_proto_msgTypes[4]
+	mi := &file_controlpb_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +628,7 @@ func (x *StorageNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNode.ProtoReflect.Descriptor instead.
 func (*StorageNode) Descriptor() ([]byte, []int) {
-	return file_controlpb_map_proto_rawDescGZIP(), []int{4}
+	return file_controlpb_map_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StorageNode) GetId() uint32 {
@@ -680,7 +762,7 @@ type WeightChange struct {
 
 func (x *WeightChange) Reset() {
 	*x = WeightChange{}
-	mi := &file_controlpb_map_proto_msgTypes[5]
+	mi := &file_controlpb_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +774,7 @@ func (x *WeightChange) String() string {
 func (*WeightChange) ProtoMessage() {}
 
 func (x *WeightChange) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_map_proto_msgTypes[5]
+	mi := &file_controlpb_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +787,7 @@ func (x *WeightChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeightChange.ProtoReflect.Descriptor instead.
 func (*WeightChange) Descriptor() ([]byte, []int) {
-	return file_controlpb_map_proto_rawDescGZIP(), []int{5}
+	return file_controlpb_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WeightChange) GetVersion() uint64 {
@@ -733,7 +815,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xb7\x05\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\"\x86\x06\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -755,7 +837,15 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\x10recovery_version\x18\x10 \x01(\x04R\x0frecoveryVersion\x12'\n" +
 	"\x0frestore_attempt\x18\x11 \x01(\x04R\x0erestoreAttempt\x12\x1f\n" +
 	"\vrestored_ns\x18\x12 \x01(\x10R\n" +
-	"restoredNs\"\x9b\x02\n" +
+	"restoredNs\x12.\n" +
+	"\x06coding\x18( \x01(\v2\x16.vulcan.control.CodingR\x06coding\x12\x1d\n" +
+	"\n" +
+	"erasure_id\x18) \x01(\x06R\terasureId\"k\n" +
+	"\x06Coding\x12\x1d\n" +
+	"\n" +
+	"is_enabled\x18\x01 \x01(\bR\tisEnabled\x12\x19\n" +
+	"\bafter_ns\x18\x02 \x01(\x03R\aafterNs\x12'\n" +
+	"\x0fchanged_version\x18\x03 \x01(\x04R\x0echangedVersion\"\x9b\x02\n" +
 	"\x0eMetadataLayout\x12'\n" +
 	"\x0fchanged_version\x18\x01 \x01(\x04R\x0echangedVersion\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.vulcan.control.MetadataNodeR\x05nodes\x121\n" +
@@ -819,29 +909,31 @@ func file_controlpb_map_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_map_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_map_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_controlpb_map_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_controlpb_map_proto_goTypes = []any{
 	(NodeState)(0),         // 0: vulcan.control.NodeState
 	(*ClusterMap)(nil),     // 1: vulcan.control.ClusterMap
-	(*MetadataLayout)(nil), // 2: vulcan.control.MetadataLayout
-	(*MetadataNode)(nil),   // 3: vulcan.control.MetadataNode
-	(*RaftGroup)(nil),      // 4: vulcan.control.RaftGroup
-	(*StorageNode)(nil),    // 5: vulcan.control.StorageNode
-	(*WeightChange)(nil),   // 6: vulcan.control.WeightChange
+	(*Coding)(nil),         // 2: vulcan.control.Coding
+	(*MetadataLayout)(nil), // 3: vulcan.control.MetadataLayout
+	(*MetadataNode)(nil),   // 4: vulcan.control.MetadataNode
+	(*RaftGroup)(nil),      // 5: vulcan.control.RaftGroup
+	(*StorageNode)(nil),    // 6: vulcan.control.StorageNode
+	(*WeightChange)(nil),   // 7: vulcan.control.WeightChange
 }
 var file_controlpb_map_proto_depIdxs = []int32{
-	2, // 0: vulcan.control.ClusterMap.metadata:type_name -> vulcan.control.MetadataLayout
-	5, // 1: vulcan.control.ClusterMap.storage_nodes:type_name -> vulcan.control.StorageNode
-	3, // 2: vulcan.control.MetadataLayout.nodes:type_name -> vulcan.control.MetadataNode
-	4, // 3: vulcan.control.MetadataLayout.groups:type_name -> vulcan.control.RaftGroup
-	0, // 4: vulcan.control.MetadataNode.state:type_name -> vulcan.control.NodeState
-	0, // 5: vulcan.control.StorageNode.state:type_name -> vulcan.control.NodeState
-	6, // 6: vulcan.control.StorageNode.weights:type_name -> vulcan.control.WeightChange
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 0: vulcan.control.ClusterMap.metadata:type_name -> vulcan.control.MetadataLayout
+	6, // 1: vulcan.control.ClusterMap.storage_nodes:type_name -> vulcan.control.StorageNode
+	2, // 2: vulcan.control.ClusterMap.coding:type_name -> vulcan.control.Coding
+	4, // 3: vulcan.control.MetadataLayout.nodes:type_name -> vulcan.control.MetadataNode
+	5, // 4: vulcan.control.MetadataLayout.groups:type_name -> vulcan.control.RaftGroup
+	0, // 5: vulcan.control.MetadataNode.state:type_name -> vulcan.control.NodeState
+	0, // 6: vulcan.control.StorageNode.state:type_name -> vulcan.control.NodeState
+	7, // 7: vulcan.control.StorageNode.weights:type_name -> vulcan.control.WeightChange
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_map_proto_init() }
@@ -855,7 +947,7 @@ func file_controlpb_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_map_proto_rawDesc), len(file_controlpb_map_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,7 @@ type Command struct {
 	//	*Command_RaiseClusterVersion
 	//	*Command_RecordNames
 	//	*Command_CompleteRecovery
+	//	*Command_RecordDiskCache
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -179,6 +180,15 @@ func (x *Command) GetCompleteRecovery() *Recovery {
 	return nil
 }
 
+func (x *Command) GetRecordDiskCache() *DiskCache {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordDiskCache); ok {
+			return x.RecordDiskCache
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -234,6 +244,11 @@ type Command_CompleteRecovery struct {
 	CompleteRecovery *Recovery `protobuf:"bytes,12,opt,name=complete_recovery,json=completeRecovery,proto3,oneof"`
 }
 
+type Command_RecordDiskCache struct {
+	// From cluster version 6.
+	RecordDiskCache *DiskCache `protobuf:"bytes,40,opt,name=record_disk_cache,json=recordDiskCache,proto3,oneof"`
+}
+
 func (*Command_UpdateMap) isCommand_Operation() {}
 
 func (*Command_OpenSession) isCommand_Operation() {}
@@ -255,6 +270,8 @@ func (*Command_RaiseClusterVersion) isCommand_Operation() {}
 func (*Command_RecordNames) isCommand_Operation() {}
 
 func (*Command_CompleteRecovery) isCommand_Operation() {}
+
+func (*Command_RecordDiskCache) isCommand_Operation() {}
 
 // Adoption gives a new cluster the identity and the storage nodes of a backup.
 type Adoption struct {
@@ -587,7 +604,7 @@ var File_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xd7\x05\n" +
+	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x1bcontrolpb/disk_caches.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xa0\x06\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"update_map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\tupdateMap\x12G\n" +
@@ -602,7 +619,8 @@ const file_controlpb_state_proto_rawDesc = "" +
 	"\x15raise_cluster_version\x18\t \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\x13raiseClusterVersion\x12G\n" +
 	"\frecord_names\x18\n" +
 	" \x01(\v2\".vulcan.control.RecordNamesRequestH\x00R\vrecordNames\x12G\n" +
-	"\x11complete_recovery\x18\f \x01(\v2\x18.vulcan.control.RecoveryH\x00R\x10completeRecoveryB\v\n" +
+	"\x11complete_recovery\x18\f \x01(\v2\x18.vulcan.control.RecoveryH\x00R\x10completeRecovery\x12G\n" +
+	"\x11record_disk_cache\x18( \x01(\v2\x19.vulcan.control.DiskCacheH\x00R\x0frecordDiskCacheB\v\n" +
 	"\toperation\"N\n" +
 	"\bAdoption\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12\x14\n" +
@@ -651,6 +669,7 @@ var file_controlpb_state_proto_goTypes = []any{
 	(*OpenSessionRequest)(nil), // 7: vulcan.control.OpenSessionRequest
 	(*GCCycle)(nil),            // 8: vulcan.control.GCCycle
 	(*RecordNamesRequest)(nil), // 9: vulcan.control.RecordNamesRequest
+	(*DiskCache)(nil),          // 10: vulcan.control.DiskCache
 }
 var file_controlpb_state_proto_depIdxs = []int32{
 	6,  // 0: vulcan.control.Command.update_map:type_name -> vulcan.control.ClusterMap
@@ -662,13 +681,14 @@ var file_controlpb_state_proto_depIdxs = []int32{
 	6,  // 6: vulcan.control.Command.raise_cluster_version:type_name -> vulcan.control.ClusterMap
 	9,  // 7: vulcan.control.Command.record_names:type_name -> vulcan.control.RecordNamesRequest
 	2,  // 8: vulcan.control.Command.complete_recovery:type_name -> vulcan.control.Recovery
-	6,  // 9: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
-	8,  // 10: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 9: vulcan.control.Command.record_disk_cache:type_name -> vulcan.control.DiskCache
+	6,  // 10: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
+	8,  // 11: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_state_proto_init() }
@@ -677,6 +697,7 @@ func file_controlpb_state_proto_init() {
 		return
 	}
 	file_controlpb_control_proto_init()
+	file_controlpb_disk_caches_proto_init()
 	file_controlpb_gc_proto_init()
 	file_controlpb_map_proto_init()
 	file_controlpb_state_proto_msgTypes[0].OneofWrappers = []any{
@@ -691,6 +712,7 @@ func file_controlpb_state_proto_init() {
 		(*Command_RaiseClusterVersion)(nil),
 		(*Command_RecordNames)(nil),
 		(*Command_CompleteRecovery)(nil),
+		(*Command_RecordDiskCache)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -138,6 +138,15 @@ func (m *Command_CompleteRecovery) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_RecordDiskCache) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_RecordDiskCache)(nil)
+	}
+	r := new(Command_RecordDiskCache)
+	r.RecordDiskCache = m.RecordDiskCache.CloneVT()
+	return r
+}
+
 func (m *Adoption) CloneVT() *Adoption {
 	if m == nil {
 		return (*Adoption)(nil)
@@ -530,6 +539,31 @@ func (this *Command_CompleteRecovery) EqualVT(thatIface isCommand_Operation) boo
 	return true
 }
 
+func (this *Command_RecordDiskCache) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_RecordDiskCache)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RecordDiskCache, that.RecordDiskCache; p != q {
+		if p == nil {
+			p = &DiskCache{}
+		}
+		if q == nil {
+			q = &DiskCache{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Adoption) EqualVT(that *Adoption) bool {
 	if this == that {
 		return true
@@ -907,6 +941,27 @@ func (m *Command_CompleteRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x62
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_RecordDiskCache) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RecordDiskCache) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RecordDiskCache != nil {
+		size, err := m.RecordDiskCache.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	return len(dAtA) - i, nil
 }
@@ -1346,6 +1401,18 @@ func (m *Command_CompleteRecovery) SizeVT() (n int) {
 	if m.CompleteRecovery != nil {
 		l = m.CompleteRecovery.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_RecordDiskCache) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RecordDiskCache != nil {
+		l = m.RecordDiskCache.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
@@ -1898,6 +1965,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_CompleteRecovery{CompleteRecovery: v}
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordDiskCache", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_RecordDiskCache); ok {
+				if err := oneof.RecordDiskCache.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &DiskCache{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_RecordDiskCache{RecordDiskCache: v}
 			}
 			iNdEx = postIndex
 		default:

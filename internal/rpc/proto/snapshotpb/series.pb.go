@@ -323,8 +323,10 @@ type Mirror struct {
 	PushedTimeNs int64 `protobuf:"fixed64,2,opt,name=pushed_time_ns,json=pushedTimeNs,proto3" json:"pushed_time_ns,omitempty"`
 	// The snapshot that a running or interrupted push copies. A schedule does not expire it.
 	ActiveSnapshot string `protobuf:"bytes,3,opt,name=active_snapshot,json=activeSnapshot,proto3" json:"active_snapshot,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The absolute path of the key file at the last push.
+	KeyFile       string `protobuf:"bytes,4,opt,name=key_file,json=keyFile,proto3" json:"key_file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mirror) Reset() {
@@ -374,6 +376,13 @@ func (x *Mirror) GetPushedTimeNs() int64 {
 func (x *Mirror) GetActiveSnapshot() string {
 	if x != nil {
 		return x.ActiveSnapshot
+	}
+	return ""
+}
+
+func (x *Mirror) GetKeyFile() string {
+	if x != nil {
+		return x.KeyFile
 	}
 	return ""
 }
@@ -945,11 +954,12 @@ const file_snapshotpb_series_proto_rawDesc = "" +
 	"\fpinned_bytes\x18\x06 \x01(\x04R\vpinnedBytes\x12\x18\n" +
 	"\aproject\x18\a \x01(\x04R\aproject\x125\n" +
 	"\bschedule\x18\b \x01(\v2\x19.vulcan.snapshot.ScheduleR\bschedule\x121\n" +
-	"\amirrors\x18\x10 \x03(\v2\x17.vulcan.snapshot.MirrorR\amirrors\"s\n" +
+	"\amirrors\x18\x10 \x03(\v2\x17.vulcan.snapshot.MirrorR\amirrors\"\x8e\x01\n" +
 	"\x06Mirror\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12$\n" +
 	"\x0epushed_time_ns\x18\x02 \x01(\x10R\fpushedTimeNs\x12'\n" +
-	"\x0factive_snapshot\x18\x03 \x01(\tR\x0eactiveSnapshot\"\x8e\x01\n" +
+	"\x0factive_snapshot\x18\x03 \x01(\tR\x0eactiveSnapshot\x12\x19\n" +
+	"\bkey_file\x18\x04 \x01(\tR\akeyFile\"\x8e\x01\n" +
 	"\n" +
 	"MirrorRoot\x12\x1d\n" +
 	"\n" +

@@ -121,6 +121,7 @@ func (m *Mirror) CloneVT() *Mirror {
 	r.Location = m.Location
 	r.PushedTimeNs = m.PushedTimeNs
 	r.ActiveSnapshot = m.ActiveSnapshot
+	r.KeyFile = m.KeyFile
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -510,6 +511,9 @@ func (this *Mirror) EqualVT(that *Mirror) bool {
 		return false
 	}
 	if this.ActiveSnapshot != that.ActiveSnapshot {
+		return false
+	}
+	if this.KeyFile != that.KeyFile {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1163,6 +1167,13 @@ func (m *Mirror) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KeyFile) > 0 {
+		i -= len(m.KeyFile)
+		copy(dAtA[i:], m.KeyFile)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyFile)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.ActiveSnapshot) > 0 {
 		i -= len(m.ActiveSnapshot)
 		copy(dAtA[i:], m.ActiveSnapshot)
@@ -1789,6 +1800,10 @@ func (m *Mirror) SizeVT() (n int) {
 		n += 9
 	}
 	l = len(m.ActiveSnapshot)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.KeyFile)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2830,6 +2845,38 @@ func (m *Mirror) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ActiveSnapshot = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyFile", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyFile = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -331,7 +331,9 @@ type GetRequest struct {
 	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length uint32 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	// The length of the block if the caller handles GetResponse.is_hot, or 0.
-	BlockLength   uint32 `protobuf:"varint,6,opt,name=block_length,json=blockLength,proto3" json:"block_length,omitempty"`
+	BlockLength uint32 `protobuf:"varint,6,opt,name=block_length,json=blockLength,proto3" json:"block_length,omitempty"`
+	// From format 6: answer NotFound instead of assembling the range from fragments.
+	IsCopyOnly    bool `protobuf:"varint,16,opt,name=is_copy_only,json=isCopyOnly,proto3" json:"is_copy_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +394,13 @@ func (x *GetRequest) GetBlockLength() uint32 {
 		return x.BlockLength
 	}
 	return 0
+}
+
+func (x *GetRequest) GetIsCopyOnly() bool {
+	if x != nil {
+		return x.IsCopyOnly
+	}
+	return false
 }
 
 // The payload is what block.VerifyPayload takes.
@@ -962,12 +971,16 @@ func (x *CheckResponse) GetReplicas() []*Replica {
 }
 
 type Replica struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         ReplicaState           `protobuf:"varint,1,opt,name=state,proto3,enum=vulcan.storage.ReplicaState" json:"state,omitempty"`
-	Length        uint32                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
-	Stamp         uint64                 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	State  ReplicaState           `protobuf:"varint,1,opt,name=state,proto3,enum=vulcan.storage.ReplicaState" json:"state,omitempty"`
+	Length uint32                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Stamp  uint64                 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// From format 6: bit N is set if the node has a good, or a corrupt, fragment with index N.
+	// The other fields describe only a full copy.
+	FragmentMask        uint32 `protobuf:"varint,16,opt,name=fragment_mask,json=fragmentMask,proto3" json:"fragment_mask,omitempty"`
+	CorruptFragmentMask uint32 `protobuf:"varint,17,opt,name=corrupt_fragment_mask,json=corruptFragmentMask,proto3" json:"corrupt_fragment_mask,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -1017,6 +1030,20 @@ func (x *Replica) GetLength() uint32 {
 func (x *Replica) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Replica) GetFragmentMask() uint32 {
+	if x != nil {
+		return x.FragmentMask
+	}
+	return 0
+}
+
+func (x *Replica) GetCorruptFragmentMask() uint32 {
+	if x != nil {
+		return x.CorruptFragmentMask
 	}
 	return 0
 }
@@ -1126,13 +1153,15 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\rStampResponse\x12\x18\n" +
 	"\astamped\x18\x01 \x03(\bR\astamped\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\"\x7f\n" +
+	"mapVersion\"\xa1\x01\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12!\n" +
-	"\fblock_length\x18\x06 \x01(\rR\vblockLengthJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"e\n" +
+	"\fblock_length\x18\x06 \x01(\rR\vblockLength\x12 \n" +
+	"\fis_copy_only\x18\x10 \x01(\bR\n" +
+	"isCopyOnlyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"e\n" +
 	"\vGetResponse\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\rR\x04load\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1165,11 +1194,13 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\"D\n" +
 	"\rCheckResponse\x123\n" +
-	"\breplicas\x18\x01 \x03(\v2\x17.vulcan.storage.ReplicaR\breplicas\"k\n" +
+	"\breplicas\x18\x01 \x03(\v2\x17.vulcan.storage.ReplicaR\breplicas\"\xc4\x01\n" +
 	"\aReplica\x122\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1c.vulcan.storage.ReplicaStateR\x05state\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x04R\x05stamp\"*\n" +
+	"\x05stamp\x18\x03 \x01(\x04R\x05stamp\x12#\n" +
+	"\rfragment_mask\x18\x10 \x01(\rR\ffragmentMask\x122\n" +
+	"\x15corrupt_fragment_mask\x18\x11 \x01(\rR\x13corruptFragmentMask\"*\n" +
 	"\x14ReportCorruptRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"\x17\n" +
 	"\x15ReportCorruptResponse*^\n" +

@@ -115,6 +115,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.Offset = m.Offset
 	r.Length = m.Length
 	r.BlockLength = m.BlockLength
+	r.IsCopyOnly = m.IsCopyOnly
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -356,6 +357,8 @@ func (m *Replica) CloneVT() *Replica {
 	r.State = m.State
 	r.Length = m.Length
 	r.Stamp = m.Stamp
+	r.FragmentMask = m.FragmentMask
+	r.CorruptFragmentMask = m.CorruptFragmentMask
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -526,6 +529,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 		return false
 	}
 	if this.BlockLength != that.BlockLength {
+		return false
+	}
+	if this.IsCopyOnly != that.IsCopyOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -798,6 +804,12 @@ func (this *Replica) EqualVT(that *Replica) bool {
 		return false
 	}
 	if this.Stamp != that.Stamp {
+		return false
+	}
+	if this.FragmentMask != that.FragmentMask {
+		return false
+	}
+	if this.CorruptFragmentMask != that.CorruptFragmentMask {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1078,6 +1090,18 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCopyOnly {
+		i--
+		if m.IsCopyOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.BlockLength != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockLength))
@@ -1642,6 +1666,20 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CorruptFragmentMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CorruptFragmentMask))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.FragmentMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentMask))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Stamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
 		i--
@@ -1829,6 +1867,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	}
 	if m.BlockLength != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockLength))
+	}
+	if m.IsCopyOnly {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2027,6 +2068,12 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if m.Stamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
+	}
+	if m.FragmentMask != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FragmentMask))
+	}
+	if m.CorruptFragmentMask != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CorruptFragmentMask))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2689,6 +2736,26 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopyOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopyOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3860,6 +3927,44 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentMask", wireType)
+			}
+			m.FragmentMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentMask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorruptFragmentMask", wireType)
+			}
+			m.CorruptFragmentMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CorruptFragmentMask |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,41 @@
+package block
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"lukechampine.com/blake3/guts"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+)
+
+const parentNodeSize = 2 * HashSize
+
+// VerifyTree returns an error of the kind Corrupt unless tree is the hash tree of the block with hash and
+// blockLength, which must exceed GroupSize. VerifyRange checks only the nodes above its range.
+func VerifyTree(hash Hash, blockLength int, tree []byte) error {
+	if len(tree) != TreeSize(blockLength) || binary.LittleEndian.Uint64(tree) != uint64(blockLength) ||
+		!isSubtreeValid(decodeChainingValue(hash[:]), blockLength, tree[8:], guts.FlagRoot) {
+		return fserr.New(fserr.Corrupt, "block %s: the hash tree does not match the hash", hash)
+	}
+	return nil
+}
+
+// isSubtreeValid checks the parent nodes above length bytes, which start nodes in pre-order.
+func isSubtreeValid(expected [8]uint32, length int, nodes []byte, flags uint32) bool {
+	if length <= GroupSize {
+		return true
+	}
+	left, right := decodeChainingValue(nodes), decodeChainingValue(nodes[HashSize:])
+	leftLength := 1 << (bits.Len(uint(length-1)) - 1)
+	return guts.ChainingValue(guts.ParentNode(left, right, &guts.IV, flags)) == expected &&
+		isSubtreeValid(left, leftLength, nodes[parentNodeSize:], 0) &&
+		isSubtreeValid(right, length-leftLength, nodes[leftLength/GroupSize*parentNodeSize:], 0)
+}
+
+func decodeChainingValue(encoded []byte) (value [8]uint32) {
+	for index := range value {
+		value[index] = binary.LittleEndian.Uint32(encoded[4*index:])
+	}
+	return value
+}

@@ -1,0 +1,70 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fragment"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+)
+
+// MinCodingNodeCount leaves a node on which the fragments of a failed one are rebuilt.
+const MinCodingNodeCount = fragment.Count + 1
+
+// Stripe has the owner of each fragment index of a placement group. Some are nil if the cluster has too few nodes.
+type Stripe [fragment.Count]*Node
+
+// GetStripe assigns the indexes to the first fragment.Count candidates of group, which extend GetCandidates.
+// It takes the pairs of a node and an index in the order of their hashes, so a new candidate moves few fragments.
+// The assignment is part of the on-disk format.
+func (m *Map) GetStripe(group Group) (stripe Stripe) {
+	type pair struct {
+		score       uint64
+		rank, index uint8
+	}
+	candidates := m.history[0].getLayout().getCandidates(group, fragment.Count)
+	pairs := make([]pair, 0, fragment.Count*fragment.Count)
+	for rank, node := range candidates {
+		for index := range uint8(fragment.Count) {
+			score := mixBits(uint64(node.ID)<<32 | uint64(group)<<8 | uint64(index))
+			pairs = append(pairs, pair{score, uint8(rank), index})
+		}
+	}
+	slices.SortFunc(pairs, func(left, right pair) int { return cmp.Compare(left.score, right.score) })
+	for _, next := range pairs {
+		if stripe[next.index] == nil && candidates[next.rank] != nil {
+			stripe[next.index], candidates[next.rank] = candidates[next.rank], nil
+		}
+	}
+	return stripe
+}
+
+// IsDomainSafe reports whether every index has an owner, and the stripe survives the loss of any failure domain.
+func (stripe Stripe) IsDomainSafe() bool {
+	if slices.Contains(stripe[:], nil) {
+		return false
+	}
+	for _, node := range stripe {
+		count := 0
+		for _, other := range stripe {
+			if node.SharesDomain(other) {
+				count++
+			}
+		}
+		if count > fragment.ParityCount {
+			return false
+		}
+	}
+	return true
+}
+
+// CountPlacedNodes returns the number of storage nodes that are active and not out.
+func (m *Map) CountPlacedNodes() int { return len(m.history[0].getLayout().members) }
+
+// GetStripeHolders is GetHolders for fragments.
+func (m *Map) GetStripeHolders(group Group) []*Node { return m.listHolders(group, fragment.Count) }
+
+// IsStripeStale is IsStale for the owners of fragments and the setting of erasure coding (B5).
+func (m *Map) IsStripeStale(group Group, version ids.MapVersion) bool {
+	return uint64(version) < m.record.Coding.GetChangedVersion() || m.hasListChanged(group, fragment.Count, version)
+}
