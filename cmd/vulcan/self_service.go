@@ -26,6 +26,8 @@ type fileService interface {
 	Restore(ctx context.Context, path string, options client.RestoreOptions) (client.CopyResult, error)
 	Clone(ctx context.Context, source, destination string) (client.CopyResult, error)
 	DiskUsage(ctx context.Context, path string) (client.Usage, error)
+	Seal(ctx context.Context, path string) (client.SealResult, error)
+	Unseal(ctx context.Context, path string) error
 	ListQuotas(ctx context.Context) ([]client.Quota, error)
 	CreateSnapshot(ctx context.Context, path, name string, options client.SnapshotOptions) (client.Snapshot, error)
 	DeleteSnapshot(ctx context.Context, path, name string) error

@@ -44,7 +44,8 @@ type request struct {
 
 func (r request) isMutation() bool {
 	switch r.Operation {
-	case operationClone, operationCreateSnapshot, operationDeleteSnapshot, operationRestoreSnapshot:
+	case operationClone, operationCreateSnapshot, operationDeleteSnapshot, operationRestoreSnapshot,
+		operationSeal, operationUnseal:
 		return true
 	}
 	return r.Operation == operationRestore && !r.DryRun
@@ -54,6 +55,7 @@ func (r request) isMutation() bool {
 type response struct {
 	Revisions     []client.Revision
 	Copy          client.CopyResult
+	Seal          client.SealResult
 	Usage         client.Usage
 	Quotas        []client.Quota
 	ReportedPaths []string
@@ -147,6 +149,10 @@ func runRequest(ctx context.Context, call mountcall.Context, encodedRequest []by
 		}
 	case operationClone:
 		result.Copy, err = cluster.Clone(ctx, path, string(r.Destination))
+	case operationSeal:
+		result.Seal, err = cluster.Seal(ctx, path)
+	case operationUnseal:
+		err = cluster.Unseal(ctx, path)
 	case operationDiskUsage:
 		result.Usage, err = cluster.DiskUsage(ctx, path)
 	case operationListQuotas:

@@ -28,6 +28,9 @@ type deferredError struct {
 // canDeferError reports whether the caller, which is in call, certainly sends a request before it uses the
 // directory at a dentry key.
 func (fs *fileSystem) canDeferError(header *fuse.InHeader, call systemcall.Call, at dentryKey) bool {
+	if n := fs.directoryNodes.get(at); n != nil && n.sealed.Load() != nil {
+		return false // A cached entry below it needs no request.
+	}
 	device, err := fs.getDevice()
 	if err != nil || !call.NeedsRequestToSucceed() || call.MayEndAtDirectory(at.name) {
 		return false

@@ -25,18 +25,20 @@ func (fs *fileSystem) replyWithDirectory(
 ) {
 	i := fs.lockInode(state)
 	defer i.mu.Unlock()
-	if moved != nil && moved.lookupCount > 0 {
+	if moved != nil && moved.lookupCount > 0 && !moved.hasEndedSeal() {
 		fs.moves.recordReply(moved, *moved.dentryKey.Load())
 		fs.directoryNodes.removeValue(*moved.dentryKey.Load(), moved)
 		fs.setDentryKey(moved, at)
 	}
-	fs.fillEntry(fs.selectDirectoryNode(i, at), thread, out)
+	n := fs.selectDirectoryNode(i, at)
+	fs.fillEntry(n, thread, out)
+	fs.markSealedRoot(n, out)
 }
 
 // selectDirectoryNode returns the node of directory i at a dentry key. The caller
 // holds i.mu.
 func (fs *fileSystem) selectDirectoryNode(i *inode, at dentryKey) *kernelNode {
-	if n := fs.directoryNodes.get(at); n != nil && n.inode == i {
+	if n := fs.directoryNodes.get(at); n != nil && n.inode == i && !n.hasEndedSeal() {
 		return n
 	}
 	n := fs.addNode(i)

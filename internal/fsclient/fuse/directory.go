@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/sealedtree"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -55,6 +56,10 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 		return fs.toStatus(err)
 	}
 	open := func(ctx context.Context) error {
+		if n.sealed.Load() != nil {
+			out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
+			return fs.checkSealedDirectory(ctx, &input.InHeader, n, namespacepb.AccessRead)
+		}
 		if err := fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, namespacepb.AccessRead); err != nil {
 			return err
 		}
@@ -110,7 +115,10 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 
 func (fs *fileSystem) startListing(ctx context.Context, directory *inode, h *directoryHandle) error {
 	h.head, h.packed, h.page = nil, nil, nil
-	entries, parent, err := fs.readEntries(ctx, directory, h)
+	entries, parent, err := readSealedEntries(ctx, h.node)
+	if errors.Is(err, sealedtree.ErrNoManifest) {
+		entries, parent, err = fs.readEntries(ctx, directory, h)
+	}
 	if errors.Is(err, syscall.ESTALE) {
 		// POSIX gives ENOENT for a removed directory, which libc treats as the end.
 		return syscall.ENOENT

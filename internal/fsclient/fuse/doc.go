@@ -16,8 +16,8 @@
 //
 // # Consistency
 //
-// The kernel never caches the entry of a file or an absent name, nor the attributes
-// of a directory, so each path walk is answered by linearizable reads or by leases
+// Outside sealed trees (sealed_trees.go), the kernel caches no entry, no absent name and no
+// attributes of a directory, so each path walk is answered by linearizable reads or by leases
 // (N2, N5). Mutations and saves ignore FUSE interrupts (F3).
 //
 // # Renames

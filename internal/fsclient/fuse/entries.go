@@ -39,6 +39,9 @@ func (fs *fileSystem) createInode(
 ) fuse.Status {
 	ctx, parent := fs.beginRequest(header)
 	defer ctx.finish()
+	if err := fs.checkSealedCreate(ctx, header, parent); err != nil {
+		return fs.toStatus(err)
+	}
 	create.Directory, create.Name = uint64(parent.inode.number), []byte(name)
 	caller := fs.getCaller(header)
 	result, err := fs.client.Meta.Create(ctx, caller, create)

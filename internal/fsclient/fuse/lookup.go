@@ -52,10 +52,15 @@ func (fs *fileSystem) lookUpName(
 	if status, isAnswered := fs.moveDisplacedDirectory(ctx, header, at, read.state, err, out); isAnswered {
 		return status
 	}
-	if err == nil && read.state.IsDirectory() {
-		err = fs.checkSearchBeforeDot(ctx, header, at, read.state.Attributes)
-	} else if err == nil {
+	switch {
+	case err == nil && read.state.IsDirectory():
+		err = cmp.Or(fs.checkSearchBeforeDot(ctx, header, at, read.state.Attributes),
+			fs.checkUnsealKeepsMounts(at, read.state))
+	case err == nil:
 		err = fs.checkLinkTarget(ctx, at.name, string(read.state.SymlinkTarget), descent.depth)
+	case read.isCacheable:
+		out.SetEntryTimeout(sealedCacheTimeout) // The node id 0 stands for an absent name.
+		return fuse.OK
 	}
 	if err != nil {
 		return fs.toStatus(err)
@@ -81,7 +86,9 @@ func (fs *fileSystem) lookUpName(
 		at.parent.recordMountTarget()
 		fs.recordOpener(n, ctx.thread)
 	}
-	if n.view != nil {
+	if read.sealed != nil {
+		fs.cacheSealedEntry(n, read, out)
+	} else if n.view != nil {
 		fs.recordFileRead(ctx.thread, n, read)
 		fs.prefetchSiblingStates(ctx, at.parent.inode, state)
 		out.SetAttrTimeout(max(out.AttrTimeout()-ctx.startTime.Sub(read.startTime), 0))

@@ -7,6 +7,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/sealedtree"
 )
 
 // nodeID identifies a kernel inode.
@@ -30,6 +31,8 @@ type kernelNode struct {
 
 	// dentryKey belongs to a directory other than the root. Reading it needs no lock.
 	dentryKey atomic.Pointer[dentryKey]
+	// sealed is set if the node was reached in a sealed tree. A directory keeps that seal for good.
+	sealed atomic.Pointer[sealedtree.Node]
 	// hasSubdirectory is set once ".." can lead to the node.
 	hasSubdirectory atomic.Bool
 	isOverlayLayer  atomic.Bool

@@ -105,6 +105,9 @@ func (fs *fileSystem) getDirectoryPermissions(ctx context.Context, directory *in
 func (fs *fileSystem) getPermissions(
 	ctx context.Context, thread threadID, n *kernelNode,
 ) (*namespacepb.Attributes, error) {
+	if state := n.findSealedState(ctx); state != nil {
+		return state.Attributes, nil
+	}
 	if n.inode.isDirectory() {
 		return fs.getDirectoryPermissions(ctx, n.inode)
 	}
@@ -128,11 +131,17 @@ func (fs *fileSystem) Access(_ <-chan struct{}, input *fuse.AccessIn) fuse.Statu
 		if access == namespacepb.AccessExecute {
 			n.recordEntering()
 		}
+		if n.sealed.Load() != nil {
+			return fs.toStatus(fs.checkSealedDirectory(ctx, &input.InHeader, n, access))
+		}
 		return fs.toStatus(fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, access))
 	}
 	attributes, err := fs.getPermissions(ctx, threadID(input.Pid), n)
 	if err != nil {
 		return fs.toStatus(err)
+	}
+	if access&namespacepb.AccessWrite != 0 && n.view != nil && attributes.Seal != nil {
+		return fuse.EPERM
 	}
 	return fs.toStatus(fs.checkAccess(&input.InHeader, attributes, access))
 }

@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"errors"
 	"strings"
 	"syscall"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/sealedtree"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -27,10 +29,18 @@ type nameRead struct {
 	startTime time.Time
 	// isReusable is set if the read made a call, and has not been reused yet.
 	isReusable bool
+	// sealed is set for a name from a manifest. isCacheable lets the kernel cache that name, also if it is absent.
+	sealed      *sealedtree.Node
+	isCacheable bool
 }
 
 // readName returns the state at a dentry key, as of an instant during the request's system call.
 func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, at dentryKey) (nameRead, error) {
+	if directory := at.parent.sealed.Load(); directory != nil {
+		if read, err := fs.readSealedName(ctx, caller, at, directory); !errors.Is(err, sealedtree.ErrNoManifest) {
+			return read, err
+		}
+	}
 	tracked := fs.threads.get(ctx.thread)
 	if early := tracked.earlyRead; early != nil {
 		tracked.earlyRead = nil

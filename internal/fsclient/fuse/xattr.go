@@ -28,7 +28,7 @@ func (fs *fileSystem) GetXAttr(
 	if !posix.IsUserXattr(name) {
 		return 0, fuse.ENOTSUP
 	}
-	if attributes := fs.findAttributesWithoutXattrs(threadID(header.Pid), n); attributes != nil &&
+	if attributes := fs.findAttributesWithoutXattrs(ctx, n); attributes != nil &&
 		fs.checkAccess(header, attributes, namespacepb.AccessRead) == nil {
 		return 0, fuse.ENODATA
 	}
@@ -54,8 +54,13 @@ func (fs *fileSystem) getACLXattr(
 
 // findAttributesWithoutXattrs returns the current attributes of n if they are known without a call,
 // and show no extended attribute and no ACL. Otherwise it returns nil.
-func (fs *fileSystem) findAttributesWithoutXattrs(thread threadID, n *kernelNode) (attributes *namespacepb.Attributes) {
-	if state, isLeased := fs.client.Meta.GetLeasedState(n.inode.number); isLeased && !state.IsPartial {
+func (fs *fileSystem) findAttributesWithoutXattrs(
+	ctx *requestContext, n *kernelNode,
+) (attributes *namespacepb.Attributes) {
+	thread := ctx.thread
+	if sealed := n.findSealedState(ctx); sealed != nil {
+		attributes = sealed.Attributes
+	} else if state, isLeased := fs.client.Meta.GetLeasedState(n.inode.number); isLeased && !state.IsPartial {
 		attributes = state.Attributes
 	} else if tracked := fs.threads.get(thread); tracked.hasJustLookedUp(n) && tracked.lookupCall.ReadsXattrsByPath() {
 		fs.finishPathWalk(thread, requestVersionNode)
@@ -80,7 +85,7 @@ func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer
 	if err != nil {
 		return 0, fs.toStatus(err)
 	}
-	if fs.findAttributesWithoutXattrs(threadID(header.Pid), n) != nil {
+	if fs.findAttributesWithoutXattrs(ctx, n) != nil {
 		return 0, fuse.OK
 	}
 	names, err := fs.client.Meta.ListXattrs(ctx, n.inode.number)

@@ -59,13 +59,8 @@ func NewRoot(source Source, attributes *namespacepb.Attributes) *Node {
 	return &Node{tree: &tree{source: source, root: attributes.Inode, sealID: attributes.GetPublishedSeal()}}
 }
 
-// GetSealID returns 0 if n is nil.
-func (n *Node) GetSealID() uint64 {
-	if n == nil {
-		return 0
-	}
-	return n.tree.sealID
-}
+// GetSealID returns SealMark.Id.
+func (n *Node) GetSealID() uint64 { return n.tree.sealID }
 
 // CheckSeal returns ESTALE if the tree was unsealed before the call.
 func (n *Node) CheckSeal(ctx context.Context) error {

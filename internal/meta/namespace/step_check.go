@@ -33,8 +33,9 @@ func (e *execution) checkStep(step *shardpb.Step) (*namespacepb.Attributes, erro
 	if err != nil {
 		return nil, err
 	}
-	// The partitions of a frozen directory follow its project.
-	if err := inode.Attributes.CheckMutable(); err != nil && step.GetUpdatePartition() == nil {
+	// The partitions of a frozen directory follow its project. Only a root has a name that can move.
+	if err := inode.Attributes.CheckMutable(); err != nil &&
+		step.GetUpdatePartition() == nil && step.GetMoveDirectory() == nil {
 		return nil, err
 	}
 	switch action := step.Action.(type) {

@@ -21,7 +21,7 @@ func hasFutureChangeTime(attributes *namespacepb.Attributes, now int64) bool {
 
 // advanceChangeTime advances the inode's ctime, also if proposers' commands were reordered.
 func (e *execution) advanceChangeTime(inode *shardpb.InodeRecord) {
-	// A frozen inode can change its project, and a link in a directory that is not frozen yet can be renamed.
+	// A frozen inode can change its project, and be renamed in directories that are not frozen.
 	if !e.keepsTimestamps && inode.Attributes.Seal == nil {
 		if e.isAtLeast(version.Format5) {
 			e.recordTimeChange(inode)

@@ -1,0 +1,177 @@
+package fuse
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/sealedtree"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// Below a sealed root, the kernel caches entries, absent names, attributes and listings without limit (N7). The mount
+// never recalls them. The root's own entry is not cached, and after an unseal its LOOKUP returns a new node, so no
+// later path walk reaches them. The old directory nodes answer ESTALE. See journal/sealed-trees.md.
+
+const sealedCacheTimeout = 10 * 365 * 24 * time.Hour
+
+// isSearchableByAll reports whether the kernel may skip the LOOKUPs in a directory, which check that permission.
+func isSearchableByAll(directory *namespacepb.Attributes) bool {
+	const searchBits = 0o111
+	return directory.Mode&searchBits == searchBits && len(directory.AccessAcl) == 0
+}
+
+// hasEndedSeal reports whether the kernel may have outdated entries below the directory n. It uses the newest
+// attributes that the mount has seen, which unlike those of one request never return to an earlier seal.
+func (n *kernelNode) hasEndedSeal() bool {
+	sealed := n.sealed.Load()
+	if sealed == nil {
+		return false
+	}
+	mark := n.loadAttributes().Seal
+	return sealed.GetSealID() != mark.GetId() || mark.Phase == namespacepb.SealMark_PHASE_THAWING
+}
+
+// markSealedRoot completes the reply with the directory n. The caller holds inode.mu.
+func (fs *fileSystem) markSealedRoot(n *kernelNode, out *fuse.EntryOut) {
+	attributes := n.loadAttributes()
+	if attributes.GetPublishedSeal() == 0 {
+		return
+	}
+	if n.sealed.Load() == nil {
+		fs.hasSealedNodes.Store(true)
+		n.sealed.Store(sealedtree.NewRoot(fsclient.SealCalls{Client: fs.client}, attributes))
+	}
+	if !attributes.IsSplit() {
+		out.SetAttrTimeout(sealedCacheTimeout)
+	}
+}
+
+// checkUnsealKeepsMounts fails if a new node for the directory at a dentry key would detach mounts.
+func (fs *fileSystem) checkUnsealKeepsMounts(at dentryKey, state metaclient.State) error {
+	if !fs.hasSealedNodes.Load() {
+		return nil
+	}
+	n := fs.directoryNodes.get(at)
+	if n == nil || n.inode.number != state.GetInode() || n.sealed.Load() == nil {
+		return nil
+	}
+	if n.inode.file.Observe(state); !n.hasEndedSeal() {
+		return nil
+	}
+	if fs.requests.EnsureReader(); !fs.hasMounts(at) {
+		return nil
+	}
+	fs.options.Logger.Warn("a lookup of an unsealed tree fails with ENOMEM, because it would detach the mounts "+
+		"that were made in the sealed one; unmount them", "path", at.getPath())
+	return syscall.ENOMEM
+}
+
+// readSealedName is readName in a manifest. It gives sealedtree.ErrNoManifest if the shards must answer.
+func (fs *fileSystem) readSealedName(
+	ctx *requestContext, caller *namespacepb.Caller, at dentryKey, directory *sealedtree.Node,
+) (nameRead, error) {
+	epoch, attributes := fs.client.Session.GetEpoch(), at.parent.loadAttributes()
+	child, err := directory.Lookup(ctx, []byte(at.name))
+	if err != nil && !errors.Is(err, syscall.ENOENT) {
+		return nameRead{}, err
+	}
+	if err := caller.CheckAccess(attributes, namespacepb.AccessExecute); err != nil {
+		return nameRead{}, err
+	}
+	read := nameRead{startTime: ctx.startTime, sealed: child, isCacheable: isSearchableByAll(attributes)}
+	if child != nil {
+		read.state = metaclient.State{InodeState: child.State, Epoch: epoch}
+	}
+	return read, err
+}
+
+// cacheSealedEntry completes the reply with n, the node of a name from a manifest.
+func (fs *fileSystem) cacheSealedEntry(n *kernelNode, read nameRead, out *fuse.EntryOut) {
+	attributes, isCacheable := read.state.Attributes, read.isCacheable
+	switch attributes.GetType() {
+	case syscall.S_IFDIR:
+		isCacheable = isCacheable && isSearchableByAll(attributes) // For checkSearchBeforeDot.
+	case syscall.S_IFLNK:
+		levelCount, _ := splitParentLevels(string(read.state.SymlinkTarget))
+		isCacheable = isCacheable && levelCount < read.sealed.Depth // For checkLinkTarget.
+	case syscall.S_IFREG:
+		if fs.options.IsGateway || n.view.IsCoherent() || !n.view.CanServeNewReader() {
+			return
+		}
+	default: // The LOOKUP of a special file checks its permissions.
+		return
+	}
+	if n.sealed.Store(read.sealed); isCacheable {
+		out.SetEntryTimeout(sealedCacheTimeout)
+	}
+	if out.Nlink == attributes.GetReportedLinkCount() {
+		out.SetAttrTimeout(sealedCacheTimeout)
+	}
+}
+
+// findSealedState returns nil unless n is below a sealed root whose seal holds. After an error the caller
+// uses the shards, which report it.
+func (n *kernelNode) findSealedState(ctx context.Context) *namespacepb.InodeState {
+	if sealed := n.sealed.Load(); sealed != nil && sealed.State != nil && sealed.CheckSeal(ctx) == nil {
+		return sealed.State
+	}
+	return nil
+}
+
+// checkSealedDirectory serves an access to a directory node with a seal. It fails with ESTALE after an unseal.
+func (fs *fileSystem) checkSealedDirectory(
+	ctx context.Context, header *fuse.InHeader, n *kernelNode, access namespacepb.Access,
+) error {
+	if err := n.sealed.Load().CheckSeal(ctx); err != nil {
+		return err
+	}
+	if access&namespacepb.AccessWrite != 0 {
+		return syscall.EPERM
+	}
+	return fs.checkAccess(header, n.loadAttributes(), access)
+}
+
+// checkSealedCreate spares the shard a create that must fail, as each import of an uncompiled module causes.
+func (fs *fileSystem) checkSealedCreate(ctx context.Context, header *fuse.InHeader, parent *kernelNode) error {
+	if parent.sealed.Load() == nil {
+		return nil
+	}
+	return fs.checkSealedDirectory(ctx, header, parent, namespacepb.AccessWrite)
+}
+
+// openSealedFile serves an OPEN, which has usually had no LOOKUP, if the seal of n holds.
+func (fs *fileSystem) openSealedFile(
+	ctx context.Context, input *fuse.OpenIn, n *kernelNode, out *fuse.OpenOut,
+) (_ fuse.Status, isAnswered bool) {
+	if n.sealed.Load() == nil {
+		return fuse.OK, false
+	}
+	epoch := fs.client.Session.GetEpoch()
+	if n.findSealedState(ctx) == nil {
+		return fuse.OK, false
+	}
+	return fs.openNode(ctx, &input.InHeader, n, openfile.OpenRequest{
+		Actor: openfile.Actor{Thread: threadID(input.Pid)}, Flags: int(input.Flags),
+		Route: openfile.WithoutLookup, IsViewCurrent: true, SealedEpoch: epoch,
+	}, out), true
+}
+
+// readSealedEntries is readEntries in a manifest. It gives sealedtree.ErrNoManifest if the shards must answer.
+func readSealedEntries(ctx context.Context, n *kernelNode) (_ []*namespacepb.DirectoryEntry, parent uint64, _ error) {
+	sealed := n.sealed.Load()
+	if sealed == nil {
+		return nil, 0, sealedtree.ErrNoManifest
+	}
+	entries, err := sealed.ListEntries(ctx)
+	if errors.Is(err, syscall.ESTALE) { // The directory was opened before the unseal.
+		err = sealedtree.ErrNoManifest
+	}
+	return entries, n.inode.file.GetState().Parent, err
+}

@@ -1,0 +1,34 @@
+# Sealed trees
+
+## Problem
+
+Three quarters of a job's FUSE requests are LOOKUPs, and a warm import took ten times as long as on a local disk. `mount.entry_cache` saved 15% of
+the wave's CPU, but a paused mount could leave a stale path, because a mount cannot reliably recall a kernel entry. Thousands of mounts also read the
+same tree from one shard.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How an unseal ends the kernel's cache | Notify each entry: needs the parent's lock, and the mount would have to remember absent names. Clone the tree and exchange the names, the first design: it must rebuild owners, times, hard links, history and quota, and ctimes and inode numbers change | **The same inodes, and a new kernel node for the root.** The root's entry is never cached, so its next LOOKUP cuts off everything below it |
+| Deletion | A transaction that detaches the root, and a walk that retires inodes | **`unseal`, then `rm`.** No further mechanism |
+| Where mounts read | Any replica without a lease: still three machines. The snapshot format: it has no inode numbers, link counts or ctimes | **A manifest in blocks**, in pages of 8 KiB. The root's inode record keeps it from garbage collection |
+| Which nodes serve it | A second file system with stateless nodes: it would repeat locks, holds, read-ahead and the retention of mounts, and a seal would break `getcwd` inside the tree | **The ordinary nodes**, with a pointer into the manifest |
+| How to find open writers | Shards do not know them. A lock per writer adds two mutations to every job. A delayed lock makes each seal wait for that delay | **A census through the session renewals**, before and after the freeze. It costs nothing while nobody seals |
+
+A forged manifest could give a mount the inode numbers and modes of another project, so the scope guard drops the manifest of a scoped client. A
+manifest's hashes open all files of the tree, so a tree must lie in one project.
+
+## Simulation
+
+`TestN7SealedTreeEqualsItsManifest` runs the real walk on three simulated shards with lost and repeated calls, beside renames, links, splits,
+saves, two competing commands and kills. While a seal holds, the shards must equal the manifest. Without a kill, unsealing the roots must leave no
+mark. 5,000 seeds pass. The kernel's part is tested on a real mount, with pauses.
+
+What the simulation and the first tests found:
+
+- A rename of a second hard link, in a directory that was not frozen yet, changed a frozen file (seed 625). A frozen inode now keeps its ctime, and a
+  freeze waits for a transaction whose abort would restore it.
+- A killed command left a mark on a partition whose directory another command had thawed (seed 242). `unseal` could not reach it.
+- The root could be renamed within its directory, but not to another one. Both are allowed now.
+- `ls -l` read the ACL of each directory from its shard: 107 calls for 100 directories.
