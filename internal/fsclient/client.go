@@ -132,6 +132,9 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	ctx, client.stopBackgroundCalls = context.WithCancel(context.WithoutCancel(ctx))
 	go clustertime.FollowLeader(ctx, control)
 	hostName, _ := os.Hostname() // An empty name merges the reports of one certificate.
+	if client.diskCache != nil {
+		go client.followErasures(ctx, hostName, options.DiskCacheDirectory)
+	}
 	go linkprobe.RunOnClient(ctx, control, hostName, client.Blocks.ListSuspectNodes,
 		client.Blocks.IsLinkSaturated)
 	return client, nil

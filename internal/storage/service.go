@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -33,6 +34,7 @@ func (node *Node) registerHandlers() {
 	linkprobe.ServeProbes(server)
 	storagepb.Echo.Handle(server, node.handleEcho)
 	storagepb.Check.Handle(server, node.handleCheck)
+	storagepb.Purge.Handle(server, node.handlePurge)
 	storagepb.ReportCorrupt.Handle(server, node.handleReportCorrupt)
 	storagepb.Offer.Handle(server, bindRepairer(node, (*repair.Repairer).HandleOffer))
 	storagepb.RequestRepair.Handle(server, bindRepairer(node, (*repair.Repairer).HandleRequestRepair))
@@ -199,6 +201,9 @@ func (node *Node) handleCheck(ctx context.Context, request *storagepb.CheckReque
 		}
 	}
 	replicas, err := node.checkReplicas(ctx, hashes, request.Verify)
+	for index := 0; err == nil && index < len(replicas); index++ {
+		err = cmp.Or(ctx.Err(), node.addFragmentMasks(hashes[index], request.Verify, replicas[index]))
+	}
 	return &storagepb.CheckResponse{Replicas: replicas}, err
 }
 

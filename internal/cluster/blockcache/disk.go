@@ -62,6 +62,8 @@ type Disk struct {
 	isLocked atomic.Bool
 	// stalledCount is the number of running operations that have exceeded diskTimeout.
 	stalledCount atomic.Int64
+	// purgeCount keeps a fetch that a purge overtakes from being cached. It changes under mu.
+	purgeCount atomic.Uint64
 	// rootMu orders tryLockDirectory and Close, and guards isClosed.
 	rootMu   sync.Mutex
 	isClosed bool
@@ -199,13 +201,14 @@ func (d *Disk) Get(ctx context.Context, part block.Range) ([]byte, error) {
 		d.hitBytes.Add(float64(len(cached)))
 		return cached, nil
 	}
+	purgeCount := d.purgeCount.Load()
 	data, err := d.source.Get(ctx, part)
 	if err == nil && part.Length == part.BlockLength && d.isLocked.Load() && d.stalledCount.Load() == 0 {
 		duplicate := bufpool.Get(len(data)) // The write may outlive the caller's use of data.
 		copy(duplicate, data)
 		d.runWithTimeout(func() {
 			defer bufpool.Put(duplicate)
-			if err := d.writeFile(part.Hash, duplicate); err != nil {
+			if err := d.writeFile(part.Hash, duplicate, purgeCount); err != nil {
 				d.reportError(part.Hash, err)
 			}
 		})
@@ -290,7 +293,7 @@ func (d *Disk) readFile(part block.Range) (data []byte, err error) {
 	return data, err
 }
 
-func (d *Disk) writeFile(hash block.Hash, data []byte) (err error) {
+func (d *Disk) writeFile(hash block.Hash, data []byte, purgeCount uint64) (err error) {
 	tree := make([]byte, block.TreeSize(len(data)))
 	block.BuildTree(tree, data)
 	path := d.getPath(hash)
@@ -313,7 +316,7 @@ func (d *Disk) writeFile(hash block.Hash, data []byte) (err error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !d.isLocked.Load() {
+	if !d.isLocked.Load() || d.purgeCount.Load() != purgeCount {
 		return os.RemoveAll(file.Name())
 	}
 	if err := os.Rename(file.Name(), path); err != nil {

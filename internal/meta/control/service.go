@@ -133,6 +133,8 @@ func NewService(server *rpc.Server, options Options) *Service {
 	controlpb.RecordNames.Handle(server, serveOnLeader(s, (*leader).recordNames))
 	controlpb.ListCertificates.Handle(server, serveOnLeader(s, (*leader).listCertificates))
 	controlpb.CheckSessionOwner.Handle(server, serveOnLeader(s, (*leader).checkSessionOwner))
+	controlpb.ReportDiskCache.Handle(server, serveOnLeader(s, (*leader).reportDiskCache))
+	controlpb.PurgeDiskCaches.Handle(server, serveOnLeader(s, (*leader).purgeDiskCaches))
 	controlpb.RunGC.Handle(server, serveOnLeader(s, (*leader).pollCollection))
 	controlpb.AdoptCluster.Handle(server, serveOnLeader(s, (*leader).adoptCluster))
 	s.registerLinkMethods(server)

@@ -22,10 +22,11 @@ const maxSessionCount = 100_000
 
 // The byte that follows the group's prefix in a key.
 const (
-	countersTag = 'c'
-	mapTag      = 'm'
-	nameTag     = 'n'
-	sessionTag  = 's'
+	countersTag  = 'c'
+	diskCacheTag = 'd'
+	mapTag       = 'm'
+	nameTag      = 'n'
+	sessionTag   = 's'
 )
 
 // view is the part of the state that long polls wait for. It is immutable.
@@ -136,6 +137,8 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 		return nil, s.raiseCounters(batch, buildRecoveredMap(next.clusterMap, operation.CompleteRecovery))
 	case *controlpb.Command_RecordNames:
 		return writeCertificates(batch, operation.RecordNames)
+	case *controlpb.Command_RecordDiskCache:
+		return nil, writeDiskCache(batch, operation.RecordDiskCache)
 	case *controlpb.Command_EndSessions:
 		return nil, s.endSessions(batch, operation.EndSessions.Ids)
 	case *controlpb.Command_ForgetSessions:
