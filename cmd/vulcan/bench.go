@@ -74,6 +74,7 @@ Several machines share a run if each gets the same options, --seed and
 		"churn with --config: as in 'gc run', for the whole cluster (default: its meta.retention)")
 	flags.StringSliceVar(&options.Parts, "parts", nil, "ops, hotdir, peak: run only these `parts`")
 	flags.StringVar(&options.User, "user", "", "run the workload as the user with this `name`; requires root")
+	flags.BoolVar(&options.IsSealed, "sealed", false, "wave, single-caller: seal the software and the references first")
 	flags.BoolVar(&options.KeepFiles, "keep", false, "keep the run's files")
 	flags.BoolVar(&showCalls, "calls", false, "also print the latency of each kind of system call")
 	flags.IntVar(&options.WorkerIndex, "worker-index", 0, "this machine's index, from 0")

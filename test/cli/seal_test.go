@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -8,7 +9,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/bench"
 )
+
+func TestSealedBenchmarksPassAndRemoveTheirFiles(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: 3, MountCount: 2})
+	for _, workload := range []string{"wave", "single-caller"} {
+		report, err := bench.Run(t.Context(), workload,
+			bench.Options{Mounts: cluster.Mounts, Scale: 0.01, IsSealed: true})
+		require.NoError(t, err)
+		require.NoError(t, report.Err())
+		require.Equal(t, "sealed-"+workload, report.Workload)
+	}
+	entries, err := os.ReadDir(cluster.Mounts[0])
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
 
 func TestOwnerSealsWithoutCredentials(t *testing.T) {
 	t.Parallel()

@@ -48,6 +48,8 @@ type Options struct {
 	Parts []string
 	// User names the account as which the workload runs. It requires root, and applies to the whole process.
 	User string
+	// IsSealed makes wave seal its software and references, and single-caller the tree of its imports. It needs Vulcan.
+	IsSealed bool
 	// KeepFiles leaves the run's directory in place. A failed run always leaves it.
 	KeepFiles bool
 	// WorkerIndex, from 0, identifies this process among the WorkerCount that share the run.
@@ -73,17 +75,19 @@ type workload struct {
 	// checks names the workload whose kept directory this one reads. It is empty for a
 	// workload that makes its own directory.
 	checks string
+	// canSeal is set if the workload has a variant for Options.IsSealed.
+	canSeal bool
 }
 
 var workloads = map[string]workload{
-	"wave":          {run: runWave},
+	"wave":          {run: runWave, canSeal: true},
 	"wave-check":    {run: checkWave, checks: "wave"},
 	"ops":           {run: runOps, parts: []string{partNamespace, partLargeIO, partSmallIO}},
 	"hotdir":        {run: runHotDirectory, parts: []string{partCreate, partRename, partDirectoryRename}},
 	"hotfile":       {run: runHotFile},
 	"large-files":   {run: runLargeFiles, parts: listLargeFileParts()},
 	"publish":       {run: runPublish},
-	"single-caller": {run: runSingleCaller},
+	"single-caller": {run: runSingleCaller, canSeal: true},
 	"churn":         {run: runChurn},
 	"peak":          {run: runPeak, parts: []string{partMetadata, partWrite, partRead}},
 }
@@ -117,6 +121,9 @@ func Run(ctx context.Context, name string, options Options) (*Report, error) {
 
 	defer allowBlockingCalls(len(options.Mounts))()
 	r := newRunner(ctx, fmt.Sprintf("vulcan-bench-%s-%d", cmp.Or(selected.checks, name), options.Seed), options)
+	if options.IsSealed {
+		name = "sealed-" + name
+	}
 	report, err := r.execute(name, selected, account)
 	if err != nil {
 		return nil, fmt.Errorf("workload %s in %s: %w", name, r.clients[0].root, err)
@@ -141,6 +148,8 @@ func (o *Options) validate(selected workload) error {
 		return fmt.Errorf(
 			"manager-addresses has %d addresses, expected one for each of at least 2 workers (worker-count=%d)",
 			len(o.ManagerAddresses), o.WorkerCount)
+	case o.IsSealed && !selected.canSeal:
+		return errors.New("only wave and single-caller have a sealed variant")
 	case selected.checks != "" && (o.Seed == 0 || o.WorkerCount > 1):
 		return errors.New("a check runs on one worker and requires the seed of the kept run")
 	}

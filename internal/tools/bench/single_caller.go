@@ -58,10 +58,16 @@ func runSingleCaller(r *runner) error {
 	}
 	for _, step := range steps {
 		run := func(*client, int) error { return s.runScript(step.client, step.script, archive, step.expected) }
-		if step.name == "" {
+		measure := func() error { return r.measureEach(step.name, 1, 1, run) }
+		switch step.name {
+		case "":
 			err = r.setUp(1, run)
-		} else {
-			err = r.measureEach(step.name, 1, 1, run)
+		case "cold_import":
+			err = runSteps(func() error { return r.sealTrees("tree") }, measure)
+		case "warm_import":
+			err = runSteps(measure, func() error { return r.unsealTrees("tree") })
+		default:
+			err = measure()
 		}
 		if err != nil {
 			return err

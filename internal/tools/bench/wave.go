@@ -121,7 +121,7 @@ func (w *wave) chooseSoftwareFile(c *client, random *rand.Rand) file {
 
 func runWave(r *runner) error {
 	w := newWave(r, r.options.Scale, r.options.JobCount)
-	if err := w.createFiles(); err != nil {
+	if err := runSteps(w.createFiles, func() error { return r.sealTrees("software", "references") }); err != nil {
 		return err
 	}
 	if len(r.options.ManagerAddresses) > 0 {
@@ -163,7 +163,7 @@ func runWave(r *runner) error {
 	for _, s := range sequencers {
 		r.recorder.recordFailure(r.getOtherClient(s.client, 1).verifyFiles(s.saved...))
 	}
-	return runSteps(w.gatherRates, w.verifyDirectories)
+	return runSteps(w.gatherRates, w.verifyDirectories, func() error { return r.unsealTrees("software", "references") })
 }
 
 // gatherRates sets the figures of the report.
