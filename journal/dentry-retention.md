@@ -113,3 +113,6 @@ This covers a mount that is attached during a LOOKUP of the old name by a call t
 2. The other calls, such as `O_PATH`, can return without a further request, so after a reply with the old node they would succeed on the old name.
 3. The true result therefore needs `d_invalidate`, and steps 2 to 4 above apply. The mount replies `EINTR` if its scan finds a mount. To give that to every
    such call would fail `mkdir` of any name that another mount has renamed.
+
+A second model checked the last two proofs against Linux 6.12. They hold, with one qualification. A child process could hold the inode lock that
+`do_lock_mount` needs from the scan until `d_invalidate`. That protects only one dentry, so it would take a blocked process for every remembered name below the directory.

@@ -39,3 +39,5 @@ This covers a call whose paths and start the mount cannot read. Let P be the for
 That is one read or lease for each directory that the kernel remembers, for every path component, which grows without a bound in the size of the tree.
 The proof thus excludes a right answer at a bounded cost. The only bounded error is to refuse every call of such a caller, which includes all
 jobs of a mount in its own PID namespace.
+
+A second model checked this against Linux 6.12. It holds as a bound on cost. A lease on the contents of P would cover one `..`, but not `../..`.

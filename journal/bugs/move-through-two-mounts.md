@@ -47,3 +47,5 @@ an outdated output by a relative path (`RemovalsThatAreNoMovesSucceed`). The oth
 `/proc` show the same, and `do_unlinkat` returns only after the reply. The removal must be durable by then, and linearizable, so the later open must
 give `ENOENT`. No reply is right for both. An error for both would refuse every removal through one mount by a program that names the file through another.
 The mount accepts that only after the `stat` with which `mv` and `cp` compare the two files, because there the kernel's `st_dev` has misled the program.
+
+A second model checked this proof. It holds.

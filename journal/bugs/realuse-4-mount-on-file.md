@@ -48,3 +48,5 @@ This covers a mount in a namespace of which the mount's `/proc` shows no process
 or notification reports `d_mountpoint`: `fuse_reverse_inval_entry` tests it only after `d_invalidate` has detached the mounts. So the runs with and
 without the mount are the same. By the first proof, a new version needs a new dentry. Only `ENOMEM` for every rewrite of a file that such a caller has
 looked up would keep the mount.
+
+A second model checked this against Linux 6.12. It holds: no notification combines `FUSE_EXPIRE_ONLY` with the test of `d_mountpoint`.
