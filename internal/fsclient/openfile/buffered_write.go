@@ -156,8 +156,7 @@ func startTask(task func()) (done <-chan struct{}) {
 // wait for that append; see recordCachedAppend.
 func (v *View) invalidateCopyPages(ctx context.Context, offset int64) {
 	v.evictPages(ctx, toPages(offset, namespacepb.MaxFileSize), evaluate(v.file, func() bool {
-		w := v.mapping.copy
-		return v.mapping.isBuffered && (w.hasStores || v.mapping.acceptsOpens && w.status.Size%pageBytes != 0)
+		return v.mapping.isBuffered && v.mapping.copy.hasStores || v.mayHavePaddingLocked()
 	}))
 }
 
@@ -190,7 +189,25 @@ func (w *workingCopy) writeBackMappings(ctx context.Context) (mayBeMapped bool) 
 		return views
 	})
 	for _, v := range views {
-		v.invalidateCopyPages(ctx, 0)
+		if !v.writeBackWithoutEviction(ctx) {
+			v.invalidateCopyPages(ctx, 0)
+		}
 	}
 	return mayBeMapped
+}
+
+// writeBackWithoutEviction keeps a padded last page, because a reader may have taken it and not yet loaded the size.
+// Later writes must then fill that same page; see last_page.go. It reports whether it has written back all pages.
+func (v *View) writeBackWithoutEviction(ctx context.Context) bool {
+	if !evaluate(v.file, v.mayHavePaddingLocked) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, mappingSizeTimeout)
+	defer cancel()
+	return v.file.table.cache.WaitForWriteback(ctx, v.ID)
+}
+
+// mayHavePaddingLocked reports whether buffered writes can extend the last page of v.
+func (v *View) mayHavePaddingLocked() bool {
+	return v.mapping.isBuffered && v.mapping.acceptsOpens && v.mapping.copy.status.Size%pageBytes != 0
 }
