@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"io/fs"
 	"maps"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -46,6 +48,14 @@ type Extent struct {
 	BlockLength int64  `json:"block_length"`
 	// Replicas names the storage nodes that report a copy of the block, sorted.
 	Replicas []string `json:"replicas"`
+	// Fragments is sorted by index, and is empty unless the block is erasure-coded.
+	Fragments []Fragment `json:"fragments,omitempty"`
+}
+
+// Fragment is one of the 11 parts of a coded block, any 8 of which restore it.
+type Fragment struct {
+	Index int    `json:"index"`
+	Node  string `json:"node"`
 }
 
 // Inspect returns the layout of the current version of path. For a regular file
@@ -84,7 +94,7 @@ func (c *Client) Inspect(ctx context.Context, path string) (*Layout, error) {
 
 type replicaLocator struct {
 	*treeWalk
-	// mu guards unreachableNodes and the Replicas of the extents being located.
+	// mu guards unreachableNodes and the Replicas and Fragments of the extents being located.
 	mu               sync.Mutex
 	unreachableNodes map[string]bool
 }
@@ -102,7 +112,7 @@ func (l *replicaLocator) locateExtents(ctx context.Context, page []*namespacepb.
 			BlockOffset: int64(extent.BlockOffset),
 			BlockLength: int64(extent.BlockLength),
 		}
-		for _, node := range clusterMap.GetHolders(placement.GetGroup(block.Hash(extent.Hash))) {
+		for _, node := range clusterMap.GetAllHolders(placement.GetGroup(block.Hash(extent.Hash))) {
 			if !l.unreachableNodes[node.Name] {
 				indexesByNode[node] = append(indexesByNode[node], index)
 			}
@@ -119,6 +129,9 @@ func (l *replicaLocator) locateExtents(ctx context.Context, page []*namespacepb.
 	})
 	for _, extent := range extents {
 		slices.Sort(extent.Replicas)
+		slices.SortFunc(extent.Fragments, func(a, b Fragment) int {
+			return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Node, b.Node))
+		})
 	}
 	return extents, err
 }
@@ -142,6 +155,9 @@ func (l *replicaLocator) checkNode(
 	for position, index := range indexes {
 		if response.Replicas[position].State == storagepb.ReplicaState_REPLICA_STATE_PRESENT {
 			extents[index].Replicas = append(extents[index].Replicas, node.Name)
+		}
+		for mask := response.Replicas[position].FragmentMask; mask != 0; mask &= mask - 1 {
+			extents[index].Fragments = append(extents[index].Fragments, Fragment{bits.TrailingZeros32(mask), node.Name})
 		}
 	}
 }

@@ -52,7 +52,10 @@ func writeLayout(output io.Writer, layout *client.Layout) {
 	}
 	fmt.Fprintln(table, "\nOFFSET\tLENGTH\tBLOCK\tREPLICAS")
 	for _, extent := range layout.Extents {
-		fmt.Fprintf(table, "%d\t%d\t%s\t%s\n",
-			extent.Offset, extent.Length, extent.Block, strings.Join(extent.Replicas, ","))
+		holders := extent.Replicas
+		for _, fragment := range extent.Fragments {
+			holders = append(holders, fmt.Sprintf("%s#%d", fragment.Node, fragment.Index))
+		}
+		fmt.Fprintf(table, "%d\t%d\t%s\t%s\n", extent.Offset, extent.Length, extent.Block, strings.Join(holders, ","))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -41,7 +42,12 @@ func (m *Map) BalanceWeights(ctx context.Context) map[ids.NodeID]uint64 {
 		}
 		return GetActiveWeight(node.record), node.FailureDomain
 	})
-	_, currentLoad := trial.measureLoad()
+	// Among few nodes, nearly all own a fragment of every group, whatever their weights.
+	ownerCount := CopyCount
+	if m.record.Coding.GetIsEnabled() && len(trial.members) >= 2*fragment.Count {
+		ownerCount = fragment.Count
+	}
+	_, currentLoad := trial.measureLoad(ownerCount)
 	if currentLoad < targetLoad+minLoadGain {
 		return nil
 	}
@@ -54,7 +60,7 @@ func (m *Map) BalanceWeights(ctx context.Context) map[ids.NodeID]uint64 {
 		if ctx.Err() != nil {
 			return nil
 		}
-		corrections, load := trial.measureLoad()
+		corrections, load := trial.measureLoad(ownerCount)
 		if load < bestLoad {
 			best, bestLoad = trial.getWeights(), load
 		}
@@ -65,10 +71,10 @@ func (m *Map) BalanceWeights(ctx context.Context) map[ids.NodeID]uint64 {
 
 // measureLoad returns the highest load, and for each member the factor, at most 1,
 // that would bring its load down to targetLoad.
-func (l *layout) measureLoad() (corrections []float64, maxLoad float64) {
+func (l *layout) measureLoad(ownerCount int) (corrections []float64, maxLoad float64) {
 	ownedCounts := make(map[*Node]float64, len(l.members))
 	for group := range Group(GroupCount) {
-		for _, owner := range l.getCandidates(group, CopyCount) {
+		for _, owner := range l.getCandidates(group, ownerCount) {
 			ownedCounts[owner]++
 		}
 	}
@@ -77,7 +83,7 @@ func (l *layout) measureLoad() (corrections []float64, maxLoad float64) {
 		totalWeight += float64(getCapacityWeight(current.node.record))
 	}
 	for _, current := range l.members {
-		share := GroupCount * CopyCount * float64(getCapacityWeight(current.node.record)) / totalWeight
+		share := float64(GroupCount*ownerCount) * float64(getCapacityWeight(current.node.record)) / totalWeight
 		maxLoad = max(maxLoad, ownedCounts[current.node]/share)
 		corrections = append(corrections, min(math.Ceil(targetLoad*share)/ownedCounts[current.node], 1))
 	}

@@ -79,6 +79,7 @@ func (l *leader) runCollector() {
 		if markDuration = time.Since(markStart); err == nil {
 			cycle.DurationNanoseconds, cycle.IsRequested = int64(duration), isRequested
 			cycle.MapVersion = mapVersion
+			l.setColdEpoch(cycle)
 			_, err = l.propose(l.ctx, &controlpb.Command{
 				Operation: &controlpb.Command_CompleteCycle{CompleteCycle: cycle},
 			})
@@ -109,6 +110,7 @@ func (l *leader) waitForNextCycle(markDuration time.Duration) (retention time.Du
 		case <-time.After(min(tickInterval, l.policy.GCInterval)):
 		}
 		current := l.getHealth()
+		cycle := l.state.view.Load().cycle
 		retention, pause := l.policy.Retention, max(l.policy.GCInterval, markDuration)
 		isItemTrimDue := l.history.IsItemTrimDue(current.ClusterMap.GetIsMetadataFull(), l.getElapsed())
 		if l.history.ObserveSpace(current, l.getElapsed()) || isItemTrimDue {
@@ -116,7 +118,7 @@ func (l *leader) waitForNextCycle(markDuration time.Duration) (retention time.Du
 		}
 		// A sweep that takes far longer than the mark has probably failed.
 		sweepWait := min(10*pause, maxSweepWait)
-		cycle := l.state.view.Load().cycle
+		pause = min(pause, max(limitPauseForCoding(pause, current.ClusterMap.GetCoding(), cycle), markDuration))
 		if membership.IsAuditDue(current, cycle) {
 			pause = markDuration
 		}

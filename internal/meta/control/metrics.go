@@ -57,6 +57,18 @@ var statusGauges = []struct {
 		describeGauge("available_bytes", "Logical bytes that can still be written."),
 		func(s *controlpb.Status) uint64 { return s.Usage.AvailableBytes },
 	},
+	{
+		describeGauge("coded_bytes", "Size of the blocks that are stored as fragments."),
+		func(s *controlpb.Status) uint64 { return s.Coding.GetCodedBytes() },
+	},
+	{
+		describeGauge("coding_saved_bytes", "Raw bytes that fragments save over three copies."),
+		func(s *controlpb.Status) uint64 { return s.Coding.GetSavedBytes() },
+	},
+	{
+		describeGauge("coding_pending_bytes", "Size of the blocks that wait for conversion, in either direction."),
+		func(s *controlpb.Status) uint64 { return s.Coding.GetPendingBytes() },
+	},
 	{describeGauge("inodes", "Linked inodes."), func(s *controlpb.Status) uint64 { return s.Usage.InodeCount }},
 }
 

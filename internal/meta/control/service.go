@@ -129,6 +129,7 @@ func NewService(server *rpc.Server, options Options) *Service {
 	controlpb.GetStatus.Handle(server, serveOnLeader(s, (*leader).getConfirmedStatus))
 	controlpb.SetNodeState.Handle(server, serveOnLeader(s, (*leader).setNodeState))
 	controlpb.SetReplicaCount.Handle(server, serveOnLeader(s, (*leader).setReplicaCount))
+	controlpb.SetCoding.Handle(server, serveOnLeader(s, (*leader).setCoding))
 	controlpb.RevokeName.Handle(server, serveOnLeader(s, (*leader).revokeName))
 	controlpb.RecordNames.Handle(server, serveOnLeader(s, (*leader).recordNames))
 	controlpb.ListCertificates.Handle(server, serveOnLeader(s, (*leader).listCertificates))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/control/coding"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -34,10 +35,14 @@ func (l *leader) buildStatus() *controlpb.Status {
 		Epoch:           uint64(counters.epoch),
 		Horizon:         uint64(counters.horizon),
 		Cycle:           counters.cycle,
+		Coding:          coding.SumStatus(current),
 	}
 	problems.CheckMetadata(current)
 	l.checkMetadataDisks(&problems, current)
 	problems.CheckStorage(current, l.storageFaults.Load(), l.policy.getStorageTimeouts())
+	if shortage := status.Coding.GetShortage(); shortage != "" {
+		problems.AddWarning(shortage, "start or add storage nodes, or run 'vulcan coding disable'")
+	}
 	l.checkRenewals(&problems)
 	l.checkClocks(&problems)
 	l.checkClusterVersion(&problems, current.ClusterMap)

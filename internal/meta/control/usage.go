@@ -8,7 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/coding"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/quota"
@@ -51,7 +51,7 @@ func (l *leader) sumUsage(current nodehealth.Snapshot) *controlpb.Usage {
 	usage := &controlpb.Usage{InodeCount: uint64(max(l.inodeCount.Load(), 0))}
 	for _, storage := range current.Storage {
 		if storage.Node.IsExpected() {
-			usage.UsedBytes += storage.Report.GetUsedBytes() / placement.CopyCount
+			usage.UsedBytes += coding.GetLogicalBytes(storage.Report)
 		}
 	}
 	freeBytes, reserveBytes := space.GetFreeBytes(current)

@@ -49,7 +49,7 @@ type blockChecker struct {
 	isSelected    func(ids.Inode, block.Hash) bool
 	lastRetryTime time.Time
 
-	// mu guards unreachable and checkedBlock.copyCount while nodes are asked.
+	// mu guards unreachable and checkedBlock.redundancy while nodes are asked.
 	mu          sync.Mutex
 	unreachable map[ids.NodeID]string
 }
@@ -64,7 +64,7 @@ type checkedBlock struct {
 	hash      block.Hash
 	length    uint32
 	referrers []referrer
-	copyCount int
+	redundancy
 }
 
 // fileDamage summarizes the blocks of one file that lack a copy.
@@ -164,15 +164,16 @@ func (c *blockChecker) checkBatch(ctx context.Context) error {
 	}
 	pending := slices.Collect(maps.Values(c.batch))
 	getOtherHolders := func(group placement.Group) []*placement.Node {
-		return clusterMap.GetHolders(group)[len(clusterMap.GetOwners(group)):]
+		owners := clusterMap.GetOwners(group)
+		return slices.DeleteFunc(clusterMap.GetAllHolders(group), func(node *placement.Node) bool {
+			return slices.Contains(owners, node)
+		})
 	}
 	for _, getNodes := range []func(placement.Group) []*placement.Node{clusterMap.GetOwners, getOtherHolders} {
 		if err := c.countCopies(ctx, pending, getNodes); err != nil {
 			return err
 		}
-		pending = slices.DeleteFunc(pending, func(checked *checkedBlock) bool {
-			return checked.copyCount >= placement.CopyCount
-		})
+		pending = slices.DeleteFunc(pending, (*checkedBlock).isComplete)
 	}
 	for _, checked := range pending {
 		c.damagedHashes[checked.hash] = true
@@ -181,7 +182,7 @@ func (c *blockChecker) checkBatch(ctx context.Context) error {
 				c.damaged[origin] = &fileDamage{}
 			}
 			file := c.damaged[origin]
-			if file.blockCount++; file.worst == nil || checked.copyCount < file.worst.copyCount {
+			if file.blockCount++; file.worst == nil || checked.getTolerance() < file.worst.getTolerance() {
 				file.worst = checked
 			}
 		}
@@ -262,6 +263,9 @@ func (c *blockChecker) queryChunk(ctx context.Context, node *placement.Node, chu
 		if replica.State == storagepb.ReplicaState_REPLICA_STATE_PRESENT && replica.Length == chunk[index].length {
 			chunk[index].copyCount++
 		}
+		if replica.FragmentMask != 0 {
+			chunk[index].fragmentMasks = append(chunk[index].fragmentMasks, replica.FragmentMask)
+		}
 	}
 	return nil
 }
@@ -312,9 +316,9 @@ func (d *fileDamage) describe(origin referrer) Problem {
 		}
 	}
 	problem := Problem{Kind: KindDegraded, Inode: origin.inode, IsHistory: origin.isHistory, Description: fmt.Sprintf(
-		"%d blocks have fewer than %d good copies; block %s has %d",
-		d.blockCount, placement.CopyCount, d.worst.hash, d.worst.copyCount)}
-	if d.worst.copyCount == 0 {
+		"%d blocks have fewer than %d good copies; block %s has %s",
+		d.blockCount, placement.CopyCount, d.worst.hash, d.worst.describeParts())}
+	if d.worst.getTolerance() < 0 {
 		problem.Kind = KindLost
 	}
 	if origin.isHistory {

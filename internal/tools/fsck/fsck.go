@@ -1,5 +1,5 @@
 // Package fsck checks a running cluster: the structure of the namespace, and
-// that each block of each file and of its retained history has three good copies.
+// that each block of each file and of its retained history has three good copies or a complete stripe.
 //
 // It changes nothing and blocks no client. Its scans are not snapshots, so a change
 // in progress can look like damage; a finding is reported only if it persists
@@ -39,9 +39,9 @@ type Kind string
 const (
 	// KindStructure is an inconsistency between entries and inodes.
 	KindStructure Kind = "structure"
-	// KindLost means that a block of the file has no good copy on a reachable node.
+	// KindLost means that a block of the file cannot be read from the reachable nodes.
 	KindLost Kind = "lost"
-	// KindDegraded means that the file is readable, but a block lacks a copy.
+	// KindDegraded means that the file is readable, but a block lacks a copy or a fragment.
 	KindDegraded Kind = "degraded"
 )
 

@@ -37,6 +37,13 @@ func (e *Editor) RegisterStorage(request *controlpb.RegisterStorageRequest, isRe
 	if err := checkDisk(known, request); err != nil && !isRecordOutdated {
 		return 0, err
 	}
+	if known != nil && known.FailureDomain != request.FailureDomain {
+		moved := known.CloneVT()
+		moved.FailureDomain = request.FailureDomain
+		if err := e.checkCodingDomains(known, moved); err != nil {
+			return 0, err
+		}
+	}
 	if known == nil || known.State == stateRemoved {
 		known = &controlpb.StorageNode{Id: uint32(len(e.Next.StorageNodes) + 1), Name: request.Name}
 		e.Next.StorageNodes = append(e.Next.StorageNodes, known)

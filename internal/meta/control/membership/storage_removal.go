@@ -35,6 +35,9 @@ func (e *Editor) SetStorageState(current nodehealth.StorageNode, request *contro
 			"start it with its disk, or wait until 'vulcan status' reports that other nodes own its blocks", node.Name)
 	}
 	err := checkStateChange(request, node.State, current.IsDrained(e.Next.CleanVersion), otherActiveCount)
+	if err == nil && request.State != stateActive && !request.Force {
+		err = e.checkCodingDomains(node, nil)
+	}
 	if err != nil {
 		return err
 	}

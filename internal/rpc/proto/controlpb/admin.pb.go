@@ -88,7 +88,9 @@ type Status struct {
 	// The configured number of replicas of each Raft group, or 0 from a server before format 6.
 	ReplicaCount uint32 `protobuf:"varint,13,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// Set by the status command, if every shard answers it.
-	Snapshots     *SnapshotSummary `protobuf:"bytes,20,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots *SnapshotSummary `protobuf:"bytes,20,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// Absent until erasure coding is first enabled.
+	Coding        *CodingStatus `protobuf:"bytes,21,opt,name=coding,proto3" json:"coding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *Status) GetReplicaCount() uint32 {
 func (x *Status) GetSnapshots() *SnapshotSummary {
 	if x != nil {
 		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *Status) GetCoding() *CodingStatus {
+	if x != nil {
+		return x.Coding
 	}
 	return nil
 }
@@ -1069,9 +1078,9 @@ var File_controlpb_admin_proto protoreflect.FileDescriptor
 
 const file_controlpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15controlpb/admin.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"D\n" +
+	"\x15controlpb/admin.proto\x12\x0evulcan.control\x1a\x16controlpb/coding.proto\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"D\n" +
 	"\x10GetStatusRequest\x120\n" +
-	"\x14requires_new_reports\x18\x01 \x01(\bR\x12requiresNewReports\"\xe3\x04\n" +
+	"\x14requires_new_reports\x18\x01 \x01(\bR\x12requiresNewReports\"\x99\x05\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1090,7 +1099,8 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"\ahorizon\x18\v \x01(\x04R\ahorizon\x12-\n" +
 	"\x05cycle\x18\f \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\x12#\n" +
 	"\rreplica_count\x18\r \x01(\rR\freplicaCount\x12=\n" +
-	"\tsnapshots\x18\x14 \x01(\v2\x1f.vulcan.control.SnapshotSummaryR\tsnapshots\"J\n" +
+	"\tsnapshots\x18\x14 \x01(\v2\x1f.vulcan.control.SnapshotSummaryR\tsnapshots\x124\n" +
+	"\x06coding\x18\x15 \x01(\v2\x1c.vulcan.control.CodingStatusR\x06coding\"J\n" +
 	"\x0fSnapshotSummary\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
 	"\fpinned_bytes\x18\x02 \x01(\x04R\vpinnedBytes\"b\n" +
@@ -1185,9 +1195,10 @@ var file_controlpb_admin_proto_goTypes = []any{
 	(*AllowBootstrapResponse)(nil),  // 16: vulcan.control.AllowBootstrapResponse
 	(*Usage)(nil),                   // 17: vulcan.control.Usage
 	(*GCCycle)(nil),                 // 18: vulcan.control.GCCycle
-	(NodeState)(0),                  // 19: vulcan.control.NodeState
-	(*StorageReport)(nil),           // 20: vulcan.control.StorageReport
-	(*ClusterMap)(nil),              // 21: vulcan.control.ClusterMap
+	(*CodingStatus)(nil),            // 19: vulcan.control.CodingStatus
+	(NodeState)(0),                  // 20: vulcan.control.NodeState
+	(*StorageReport)(nil),           // 21: vulcan.control.StorageReport
+	(*ClusterMap)(nil),              // 22: vulcan.control.ClusterMap
 }
 var file_controlpb_admin_proto_depIdxs = []int32{
 	3,  // 0: vulcan.control.Status.problems:type_name -> vulcan.control.Problem
@@ -1196,15 +1207,16 @@ var file_controlpb_admin_proto_depIdxs = []int32{
 	17, // 3: vulcan.control.Status.usage:type_name -> vulcan.control.Usage
 	18, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
 	2,  // 5: vulcan.control.Status.snapshots:type_name -> vulcan.control.SnapshotSummary
-	19, // 6: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
-	20, // 7: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
-	19, // 8: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
-	21, // 9: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	19, // 6: vulcan.control.Status.coding:type_name -> vulcan.control.CodingStatus
+	20, // 7: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
+	21, // 8: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
+	20, // 9: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
+	22, // 10: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_admin_proto_init() }
@@ -1212,6 +1224,7 @@ func file_controlpb_admin_proto_init() {
 	if File_controlpb_admin_proto != nil {
 		return
 	}
+	file_controlpb_coding_proto_init()
 	file_controlpb_control_proto_init()
 	file_controlpb_gc_proto_init()
 	file_controlpb_map_proto_init()

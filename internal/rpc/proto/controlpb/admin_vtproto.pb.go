@@ -53,6 +53,7 @@ func (m *Status) CloneVT() *Status {
 	r.Cycle = m.Cycle.CloneVT()
 	r.ReplicaCount = m.ReplicaCount
 	r.Snapshots = m.Snapshots.CloneVT()
+	r.Coding = m.Coding.CloneVT()
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*Problem, len(rhs))
 		for k, v := range rhs {
@@ -470,6 +471,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if !this.Snapshots.EqualVT(that.Snapshots) {
+		return false
+	}
+	if !this.Coding.EqualVT(that.Coding) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -899,6 +903,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Coding != nil {
+		size, err := m.Coding.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.Snapshots != nil {
 		size, err := m.Snapshots.MarshalToSizedBufferVT(dAtA[:i])
@@ -1824,6 +1840,10 @@ func (m *Status) SizeVT() (n int) {
 		l = m.Snapshots.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Coding != nil {
+		l = m.Coding.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2566,6 +2586,42 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				m.Snapshots = &SnapshotSummary{}
 			}
 			if err := m.Snapshots.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Coding", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Coding == nil {
+				m.Coding = &CodingStatus{}
+			}
+			if err := m.Coding.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -41,9 +41,11 @@ type GCCycle struct {
 	// A shard marked before it had reclaimed all that was due.
 	HasBacklog bool `protobuf:"varint,8,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
 	// From format 6: a block with a stamp below this and below horizon is cold. 0 if none is.
-	ColdEpoch     uint64 `protobuf:"varint,40,opt,name=cold_epoch,json=coldEpoch,proto3" json:"cold_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ColdEpoch uint64 `protobuf:"varint,40,opt,name=cold_epoch,json=coldEpoch,proto3" json:"cold_epoch,omitempty"`
+	// From format 6: this cycle and some earlier ones, oldest first.
+	HorizonSamples []*HorizonSample `protobuf:"bytes,41,rep,name=horizon_samples,json=horizonSamples,proto3" json:"horizon_samples,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GCCycle) Reset() {
@@ -139,6 +141,66 @@ func (x *GCCycle) GetColdEpoch() uint64 {
 	return 0
 }
 
+func (x *GCCycle) GetHorizonSamples() []*HorizonSample {
+	if x != nil {
+		return x.HorizonSamples
+	}
+	return nil
+}
+
+// HorizonSample dates stamps: a block with a stamp below horizon was last put before time_ns.
+type HorizonSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeNs        int64                  `protobuf:"fixed64,1,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	Horizon       uint64                 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HorizonSample) Reset() {
+	*x = HorizonSample{}
+	mi := &file_controlpb_gc_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HorizonSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HorizonSample) ProtoMessage() {}
+
+func (x *HorizonSample) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_gc_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HorizonSample.ProtoReflect.Descriptor instead.
+func (*HorizonSample) Descriptor() ([]byte, []int) {
+	return file_controlpb_gc_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HorizonSample) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *HorizonSample) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 // ShardMarks locates the marks of one shard in one cycle.
 type ShardMarks struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -156,7 +218,7 @@ type ShardMarks struct {
 
 func (x *ShardMarks) Reset() {
 	*x = ShardMarks{}
-	mi := &file_controlpb_gc_proto_msgTypes[1]
+	mi := &file_controlpb_gc_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +230,7 @@ func (x *ShardMarks) String() string {
 func (*ShardMarks) ProtoMessage() {}
 
 func (x *ShardMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_gc_proto_msgTypes[1]
+	mi := &file_controlpb_gc_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +243,7 @@ func (x *ShardMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMarks.ProtoReflect.Descriptor instead.
 func (*ShardMarks) Descriptor() ([]byte, []int) {
-	return file_controlpb_gc_proto_rawDescGZIP(), []int{1}
+	return file_controlpb_gc_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ShardMarks) GetShardId() uint32 {
@@ -234,7 +296,7 @@ type BuildMarksRequest struct {
 
 func (x *BuildMarksRequest) Reset() {
 	*x = BuildMarksRequest{}
-	mi := &file_controlpb_gc_proto_msgTypes[2]
+	mi := &file_controlpb_gc_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +308,7 @@ func (x *BuildMarksRequest) String() string {
 func (*BuildMarksRequest) ProtoMessage() {}
 
 func (x *BuildMarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_gc_proto_msgTypes[2]
+	mi := &file_controlpb_gc_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +321,7 @@ func (x *BuildMarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildMarksRequest.ProtoReflect.Descriptor instead.
 func (*BuildMarksRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_gc_proto_rawDescGZIP(), []int{2}
+	return file_controlpb_gc_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BuildMarksRequest) GetCycleEpoch() uint64 {
@@ -300,7 +362,7 @@ type BuildMarksResponse struct {
 
 func (x *BuildMarksResponse) Reset() {
 	*x = BuildMarksResponse{}
-	mi := &file_controlpb_gc_proto_msgTypes[3]
+	mi := &file_controlpb_gc_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +374,7 @@ func (x *BuildMarksResponse) String() string {
 func (*BuildMarksResponse) ProtoMessage() {}
 
 func (x *BuildMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_gc_proto_msgTypes[3]
+	mi := &file_controlpb_gc_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +387,7 @@ func (x *BuildMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildMarksResponse.ProtoReflect.Descriptor instead.
 func (*BuildMarksResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_gc_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_gc_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildMarksResponse) GetMarks() *ShardMarks {
@@ -352,7 +414,7 @@ type GetMarksRequest struct {
 
 func (x *GetMarksRequest) Reset() {
 	*x = GetMarksRequest{}
-	mi := &file_controlpb_gc_proto_msgTypes[4]
+	mi := &file_controlpb_gc_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +426,7 @@ func (x *GetMarksRequest) String() string {
 func (*GetMarksRequest) ProtoMessage() {}
 
 func (x *GetMarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_gc_proto_msgTypes[4]
+	mi := &file_controlpb_gc_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +439,7 @@ func (x *GetMarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarksRequest.ProtoReflect.Descriptor instead.
 func (*GetMarksRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_gc_proto_rawDescGZIP(), []int{4}
+	return file_controlpb_gc_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetMarksRequest) GetSetId() uint64 {
@@ -418,7 +480,7 @@ type GetMarksResponse struct {
 
 func (x *GetMarksResponse) Reset() {
 	*x = GetMarksResponse{}
-	mi := &file_controlpb_gc_proto_msgTypes[5]
+	mi := &file_controlpb_gc_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +492,7 @@ func (x *GetMarksResponse) String() string {
 func (*GetMarksResponse) ProtoMessage() {}
 
 func (x *GetMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_gc_proto_msgTypes[5]
+	mi := &file_controlpb_gc_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +505,7 @@ func (x *GetMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarksResponse.ProtoReflect.Descriptor instead.
 func (*GetMarksResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_gc_proto_rawDescGZIP(), []int{5}
+	return file_controlpb_gc_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetMarksResponse) GetTotalCount() uint64 {
@@ -457,7 +519,7 @@ var File_controlpb_gc_proto protoreflect.FileDescriptor
 
 const file_controlpb_gc_proto_rawDesc = "" +
 	"\n" +
-	"\x12controlpb/gc.proto\x12\x0evulcan.control\"\xd9\x02\n" +
+	"\x12controlpb/gc.proto\x12\x0evulcan.control\"\xa1\x03\n" +
 	"\aGCCycle\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x122\n" +
@@ -470,7 +532,11 @@ const file_controlpb_gc_proto_rawDesc = "" +
 	"\vhas_backlog\x18\b \x01(\bR\n" +
 	"hasBacklog\x12\x1d\n" +
 	"\n" +
-	"cold_epoch\x18( \x01(\x04R\tcoldEpoch\"\x9f\x01\n" +
+	"cold_epoch\x18( \x01(\x04R\tcoldEpoch\x12F\n" +
+	"\x0fhorizon_samples\x18) \x03(\v2\x1d.vulcan.control.HorizonSampleR\x0ehorizonSamples\"B\n" +
+	"\rHorizonSample\x12\x17\n" +
+	"\atime_ns\x18\x01 \x01(\x10R\x06timeNs\x12\x18\n" +
+	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"\x9f\x01\n" +
 	"\n" +
 	"ShardMarks\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x18\n" +
@@ -508,23 +574,25 @@ func file_controlpb_gc_proto_rawDescGZIP() []byte {
 	return file_controlpb_gc_proto_rawDescData
 }
 
-var file_controlpb_gc_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_controlpb_gc_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_controlpb_gc_proto_goTypes = []any{
 	(*GCCycle)(nil),            // 0: vulcan.control.GCCycle
-	(*ShardMarks)(nil),         // 1: vulcan.control.ShardMarks
-	(*BuildMarksRequest)(nil),  // 2: vulcan.control.BuildMarksRequest
-	(*BuildMarksResponse)(nil), // 3: vulcan.control.BuildMarksResponse
-	(*GetMarksRequest)(nil),    // 4: vulcan.control.GetMarksRequest
-	(*GetMarksResponse)(nil),   // 5: vulcan.control.GetMarksResponse
+	(*HorizonSample)(nil),      // 1: vulcan.control.HorizonSample
+	(*ShardMarks)(nil),         // 2: vulcan.control.ShardMarks
+	(*BuildMarksRequest)(nil),  // 3: vulcan.control.BuildMarksRequest
+	(*BuildMarksResponse)(nil), // 4: vulcan.control.BuildMarksResponse
+	(*GetMarksRequest)(nil),    // 5: vulcan.control.GetMarksRequest
+	(*GetMarksResponse)(nil),   // 6: vulcan.control.GetMarksResponse
 }
 var file_controlpb_gc_proto_depIdxs = []int32{
-	1, // 0: vulcan.control.GCCycle.shards:type_name -> vulcan.control.ShardMarks
-	1, // 1: vulcan.control.BuildMarksResponse.marks:type_name -> vulcan.control.ShardMarks
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: vulcan.control.GCCycle.shards:type_name -> vulcan.control.ShardMarks
+	1, // 1: vulcan.control.GCCycle.horizon_samples:type_name -> vulcan.control.HorizonSample
+	2, // 2: vulcan.control.BuildMarksResponse.marks:type_name -> vulcan.control.ShardMarks
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_gc_proto_init() }
@@ -538,7 +606,7 @@ func file_controlpb_gc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_gc_proto_rawDesc), len(file_controlpb_gc_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

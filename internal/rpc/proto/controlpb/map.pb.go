@@ -291,8 +291,10 @@ type Coding struct {
 	AfterNs int64 `protobuf:"varint,2,opt,name=after_ns,json=afterNs,proto3" json:"after_ns,omitempty"`
 	// The map version at which is_enabled last changed. That map also raises repair_version.
 	ChangedVersion uint64 `protobuf:"varint,3,opt,name=changed_version,json=changedVersion,proto3" json:"changed_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of lost failure domains that stripes must survive: 2, or 1 with the administrator's consent.
+	MinDomainTolerance uint32 `protobuf:"varint,4,opt,name=min_domain_tolerance,json=minDomainTolerance,proto3" json:"min_domain_tolerance,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Coding) Reset() {
@@ -342,6 +344,13 @@ func (x *Coding) GetAfterNs() int64 {
 func (x *Coding) GetChangedVersion() uint64 {
 	if x != nil {
 		return x.ChangedVersion
+	}
+	return 0
+}
+
+func (x *Coding) GetMinDomainTolerance() uint32 {
+	if x != nil {
+		return x.MinDomainTolerance
 	}
 	return 0
 }
@@ -840,12 +849,13 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"restoredNs\x12.\n" +
 	"\x06coding\x18( \x01(\v2\x16.vulcan.control.CodingR\x06coding\x12\x1d\n" +
 	"\n" +
-	"erasure_id\x18) \x01(\x06R\terasureId\"k\n" +
+	"erasure_id\x18) \x01(\x06R\terasureId\"\x9d\x01\n" +
 	"\x06Coding\x12\x1d\n" +
 	"\n" +
 	"is_enabled\x18\x01 \x01(\bR\tisEnabled\x12\x19\n" +
 	"\bafter_ns\x18\x02 \x01(\x03R\aafterNs\x12'\n" +
-	"\x0fchanged_version\x18\x03 \x01(\x04R\x0echangedVersion\"\x9b\x02\n" +
+	"\x0fchanged_version\x18\x03 \x01(\x04R\x0echangedVersion\x120\n" +
+	"\x14min_domain_tolerance\x18\x04 \x01(\rR\x12minDomainTolerance\"\x9b\x02\n" +
 	"\x0eMetadataLayout\x12'\n" +
 	"\x0fchanged_version\x18\x01 \x01(\x04R\x0echangedVersion\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.vulcan.control.MetadataNodeR\x05nodes\x121\n" +

@@ -73,6 +73,7 @@ func (m *Coding) CloneVT() *Coding {
 	r.IsEnabled = m.IsEnabled
 	r.AfterNs = m.AfterNs
 	r.ChangedVersion = m.ChangedVersion
+	r.MinDomainTolerance = m.MinDomainTolerance
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -333,6 +334,9 @@ func (this *Coding) EqualVT(that *Coding) bool {
 		return false
 	}
 	if this.ChangedVersion != that.ChangedVersion {
+		return false
+	}
+	if this.MinDomainTolerance != that.MinDomainTolerance {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -793,6 +797,11 @@ func (m *Coding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinDomainTolerance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinDomainTolerance))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ChangedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedVersion))
@@ -1350,6 +1359,9 @@ func (m *Coding) SizeVT() (n int) {
 	}
 	if m.ChangedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedVersion))
+	}
+	if m.MinDomainTolerance != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinDomainTolerance))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2104,6 +2116,25 @@ func (m *Coding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDomainTolerance", wireType)
+			}
+			m.MinDomainTolerance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinDomainTolerance |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,50 @@
+package coding
+
+import (
+	"math"
+
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// SumStatus returns nil if coding was never enabled.
+func SumStatus(health nodehealth.Snapshot) *controlpb.CodingStatus {
+	setting := health.ClusterMap.GetCoding()
+	if setting == nil {
+		return nil
+	}
+	domains := MeasureDomains(health.ClusterMap.StorageNodes)
+	status := &controlpb.CodingStatus{
+		IsEnabled: setting.IsEnabled, AfterNs: setting.AfterNs, DomainTolerance: uint32(domains.Tolerance),
+		CountedEpoch: math.MaxUint64,
+	}
+	var coldCopyBytes uint64
+	for _, storage := range health.Storage {
+		if !storage.Node.IsExpected() {
+			continue
+		}
+		report := storage.Report.GetCoding()
+		status.CodedBytes += report.GetCodedBytes()
+		status.FragmentBytes += report.GetFragmentBytes()
+		coldCopyBytes += report.GetColdCopyBytes()
+		status.CountedEpoch = min(status.CountedEpoch, report.GetCycleEpoch())
+		if report.GetChangedVersion() != setting.ChangedVersion {
+			status.CountedEpoch = 0
+		}
+	}
+	status.SavedBytes = max(placement.CopyCount*status.CodedBytes, status.FragmentBytes) - status.FragmentBytes
+	if setting.IsEnabled {
+		status.PendingBytes = (coldCopyBytes + placement.CopyCount - 1) / placement.CopyCount
+		status.Shortage = domains.DescribeShortage(setting.MinDomainTolerance)
+	} else if status.FragmentBytes > 0 {
+		status.PendingBytes = max(status.CodedBytes, 1) // The last fragments may be parity.
+	}
+	return status
+}
+
+// GetLogicalBytes returns a node's share of the size of all blocks.
+func GetLogicalBytes(report *controlpb.StorageReport) uint64 {
+	copyBytes := report.GetUsedBytes() - min(report.GetUsedBytes(), report.GetCoding().GetFragmentBytes())
+	return copyBytes/placement.CopyCount + report.GetCoding().GetCodedBytes()
+}

@@ -1,0 +1,82 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/coding"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/space"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// SetCoding enables erasure coding if the cluster has the nodes for it, or disables it if the copies would fit.
+func (e *Editor) SetCoding(request *controlpb.SetCodingRequest, current nodehealth.Snapshot) error {
+	previous := e.Next.Coding
+	next := &controlpb.Coding{IsEnabled: request.IsEnabled, ChangedVersion: previous.GetChangedVersion()}
+	switch {
+	case e.Next.GetClusterVersion() < version.Format6:
+		return fserr.New(fserr.Invalid, "erasure coding needs cluster version %d; upgrade all servers", version.Format6)
+	case request.AfterNs < 0:
+		return fserr.New(fserr.Invalid, "the age is %d ns, expected at least 0", request.AfterNs)
+	case request.IsEnabled:
+		next.AfterNs, next.MinDomainTolerance = request.AfterNs, coding.CopyDomainTolerance
+		if request.AcceptsOneDomain {
+			next.MinDomainTolerance = 1
+		}
+		domains := coding.MeasureDomains(e.Next.StorageNodes)
+		if shortage := domains.DescribeShortage(next.MinDomainTolerance); shortage != "" {
+			return fserr.New(fserr.Invalid, "%s", shortage)
+		}
+	case !previous.GetIsEnabled():
+		return nil
+	default:
+		if err := checkSpaceForCopies(current); err != nil {
+			return err
+		}
+	}
+	if next.IsEnabled != previous.GetIsEnabled() {
+		next.ChangedVersion, e.Next.RepairVersion = e.Next.Version, e.Next.Version
+	}
+	e.Next.Coding, e.IsChanged = next, true
+	return nil
+}
+
+func checkSpaceForCopies(current nodehealth.Snapshot) error {
+	for _, storage := range current.Storage {
+		if storage.Node.HasWeight() && storage.Report == nil {
+			return fserr.New(fserr.Conflict,
+				"storage node %q has not reported its space; start it, or wait until it is out", storage.Node.Name)
+		}
+	}
+	freeBytes, reserveBytes := space.GetFreeBytes(current)
+	availableBytes := freeBytes - min(freeBytes, space.GetResumeBytes(reserveBytes))
+	if neededBytes := coding.SumStatus(current).GetSavedBytes() / placement.CopyCount; neededBytes > availableBytes {
+		return fserr.New(fserr.Invalid, "three copies of the coded blocks need %s of available space, and %s is; "+
+			"add storage nodes or delete files", humanize.IBytes(neededBytes), humanize.IBytes(availableBytes))
+	}
+	return nil
+}
+
+// checkCodingDomains refuses to replace the record of a storage node with changed, or to take away its weight
+// if changed is nil, if stripes would then lack nodes or failure domains.
+func (e *Editor) checkCodingDomains(node, changed *controlpb.StorageNode) error {
+	if !e.Next.Coding.GetIsEnabled() || !node.HasWeight() {
+		return nil
+	}
+	nodes := slices.Delete(slices.Clone(e.Next.StorageNodes), int(node.Id-1), int(node.Id))
+	if changed != nil {
+		nodes = append(nodes, changed)
+	}
+	before, after := coding.MeasureDomains(e.Next.StorageNodes), coding.MeasureDomains(nodes)
+	shortage := after.DescribeShortage(e.Next.Coding.MinDomainTolerance)
+	if shortage == "" || after.NodeCount == before.NodeCount && after.Tolerance >= before.Tolerance {
+		return nil
+	}
+	return fserr.New(fserr.Invalid, "after this change of storage node %q, %s; add a node, or disable coding first",
+		node.Name, shortage)
+}
