@@ -155,6 +155,7 @@ func decodeName(k key, value []byte) (*shardpb.FoundName, error) {
 	}
 	span, err := decodeRecord[namespacepb.NameSpan](k, value)
 	name.Inode, name.Name, name.IsFormer = span.GetEntry().GetInode(), k[inodeKeyLength:len(k)-numberLength-1], true
+	name.EndNs = span.GetEndNs()
 	return name, err
 }
 

@@ -282,9 +282,11 @@ type FoundName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	// A directory or a partition.
-	Directory     uint64 `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	Name          []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	IsFormer      bool   `protobuf:"varint,4,opt,name=is_former,json=isFormer,proto3" json:"is_former,omitempty"`
+	Directory uint64 `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Name      []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	IsFormer  bool   `protobuf:"varint,4,opt,name=is_former,json=isFormer,proto3" json:"is_former,omitempty"`
+	// NameSpan.end_ns, with is_former.
+	EndNs         int64 `protobuf:"fixed64,5,opt,name=end_ns,json=endNs,proto3" json:"end_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *FoundName) GetIsFormer() bool {
 		return x.IsFormer
 	}
 	return false
+}
+
+func (x *FoundName) GetEndNs() int64 {
+	if x != nil {
+		return x.EndNs
+	}
+	return 0
 }
 
 // FindHeldMarks names the backups and series of a shard that hold a block with one of the marks.
@@ -674,12 +683,13 @@ const file_shardpb_erasure_proto_rawDesc = "" +
 	"\x16FindReferencesResponse\x12\x16\n" +
 	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\x12-\n" +
 	"\x05names\x18\x02 \x03(\v2\x17.vulcan.shard.FoundNameR\x05names\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"p\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x87\x01\n" +
 	"\tFoundName\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x1b\n" +
-	"\tis_former\x18\x04 \x01(\bR\bisFormer\"B\n" +
+	"\tis_former\x18\x04 \x01(\bR\bisFormer\x12\x15\n" +
+	"\x06end_ns\x18\x05 \x01(\x10R\x05endNs\"B\n" +
 	"\x14FindHeldMarksRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05marks\x18\x02 \x03(\x06R\x05marks\"N\n" +

@@ -147,6 +147,7 @@ func (m *FoundName) CloneVT() *FoundName {
 	r.Inode = m.Inode
 	r.Directory = m.Directory
 	r.IsFormer = m.IsFormer
+	r.EndNs = m.EndNs
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -458,6 +459,9 @@ func (this *FoundName) EqualVT(that *FoundName) bool {
 		return false
 	}
 	if this.IsFormer != that.IsFormer {
+		return false
+	}
+	if this.EndNs != that.EndNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -917,6 +921,12 @@ func (m *FoundName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndNs))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.IsFormer {
 		i--
 		if m.IsFormer {
@@ -1371,6 +1381,9 @@ func (m *FoundName) SizeVT() (n int) {
 	}
 	if m.IsFormer {
 		n += 2
+	}
+	if m.EndNs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2291,6 +2304,16 @@ func (m *FoundName) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFormer = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndNs", wireType)
+			}
+			m.EndNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

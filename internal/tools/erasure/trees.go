@@ -1,0 +1,234 @@
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
+	"github.com/vulcan-fs/vulcan/internal/tools/mirror"
+	"github.com/vulcan-fs/vulcan/internal/tools/mirror/target"
+)
+
+// tree is a snapshot in the cluster or at a mirror's target.
+type tree struct {
+	// holder has a reason once the tree is known to be one.
+	holder   Holder
+	readNode snapshottree.NodeReader
+	root     *snapshotpb.Entry
+	// series is 0 for a snapshot of another cluster.
+	series uint64
+	path   string
+	// target is nil in the cluster.
+	target *target.Target
+}
+
+// treeSet has all snapshots that can be read.
+type treeSet struct {
+	trees   []*tree
+	series  []*snapshotpb.Series
+	targets map[string]*target.Target
+	// targetErrors has the other locations.
+	targetErrors map[string]error
+}
+
+func (e *Erasure) listTrees(ctx context.Context) (_ *treeSet, err error) {
+	set := &treeSet{targets: make(map[string]*target.Target), targetErrors: make(map[string]error)}
+	set.series, err = snapshottree.ListAllSeries(ctx, e.core.Control)
+	for _, series := range set.series {
+		for _, listed := range series.Snapshots {
+			name := fmt.Sprintf("%s %s", series.Path, listed.Name)
+			set.trees = append(set.trees, &tree{
+				holder:   Holder{Kind: "snapshot", Name: name, Action: "run \"vulcan snapshot delete " + name + "\""},
+				readNode: snapshot.NewStore(e.core).ReadNode, root: listed.Root,
+				series: series.Directory, path: string(series.Path),
+			})
+		}
+		for _, record := range series.Mirrors {
+			if set.targets[record.Location] == nil {
+				set.targetErrors[record.Location] = e.addTarget(ctx, set, record)
+			}
+		}
+	}
+	return set, err
+}
+
+func (e *Erasure) addTarget(ctx context.Context, set *treeSet, record *snapshotpb.Mirror) (err error) {
+	var opened *target.Target
+	for _, keyFile := range append([]string{record.KeyFile}, e.options.KeyFiles...) {
+		if opened, err = target.Open(ctx, target.Options{Location: record.Location, KeyFile: keyFile}); err == nil {
+			break
+		}
+	}
+	if err != nil {
+		return err
+	}
+	roots, err := mirror.ListRoots(ctx, opened)
+	for _, root := range roots {
+		if err = cmp.Or(err, root.Err); err != nil {
+			break
+		}
+		added := &tree{readNode: mirror.NewNodeReader(opened), root: root.Snapshot.Root, path: string(root.Path)}
+		added.target, added.holder = opened, Holder{
+			Kind: "mirror", Name: fmt.Sprintf("%s: %s %s", record.Location, root.Path, root.Snapshot.Name),
+			Action: "delete " + root.ID + " with \"vulcan mirror delete\"",
+		}
+		if root.ClusterId == e.Receipt.ClusterID {
+			added.series = root.Series
+		}
+		set.trees = append(set.trees, added)
+	}
+	if err == nil {
+		set.targets[record.Location] = opened
+	}
+	return err
+}
+
+// listSuffixes returns the erased paths that lie below a directory, relative to it.
+func (e *Erasure) listSuffixes(directory uint64, directoryPath string) []string {
+	suffixes := slices.Clone(e.suffixes[directory])
+	for _, path := range e.Receipt.RawPaths {
+		if suffix, isBelow := strings.CutPrefix(string(path), strings.TrimSuffix(directoryPath, "/")+"/"); isBelow {
+			suffixes = append(suffixes, suffix)
+		}
+	}
+	slices.Sort(suffixes)
+	return slices.Compact(suffixes)
+}
+
+// addVersionsOfTrees adds the hashes of the files that the trees have at the erased paths.
+func (e *Erasure) addVersionsOfTrees(ctx context.Context, set *treeSet) {
+	for _, current := range set.trees {
+		for _, suffix := range e.listSuffixes(current.series, current.path) {
+			if err := e.addVersion(ctx, current, suffix); err != nil {
+				current.holder.Reason = fmt.Sprintf("it cannot be read: %v", err)
+			}
+		}
+	}
+}
+
+func (e *Erasure) addVersion(ctx context.Context, current *tree, suffix string) (err error) {
+	entry := current.root
+	for name := range strings.SplitSeq(suffix, "/") {
+		if !entry.IsDirectory() {
+			return nil
+		}
+		if entry, err = snapshottree.Entries.FindItem(ctx, current.readNode, entry, []byte(name)); entry == nil {
+			return err
+		}
+	}
+	if entry.IsDirectory() {
+		return nil
+	}
+	current.holder.Reason = reasonPath
+	for extent, err := range snapshottree.Extents.ReadItems(ctx, current.readNode, entry, nil) {
+		if err != nil {
+			return err
+		}
+		e.hashes[block.Hash(extent.Hash)] = true
+	}
+	return nil
+}
+
+// addTreeHolders takes the series whose marks include one of the hashes.
+func (e *Erasure) addTreeHolders(ctx context.Context, set *treeSet, hasBlocks map[uint64]bool) error {
+	isTargetClean := make(map[*target.Target]bool)
+	for location, opened := range set.targets {
+		isFound, err := e.findBlockAtTarget(ctx, opened)
+		isTargetClean[opened], set.targetErrors[location] = !isFound, err
+	}
+	isTargetListed := make(map[*target.Target]bool)
+	var cleanTree *tree
+	for _, current := range set.trees {
+		mayHaveBlocks := current.target == nil && hasBlocks[current.series] ||
+			current.target != nil && !isTargetClean[current.target]
+		if current.holder.Reason == "" && mayHaveBlocks {
+			if current.holder.Reason = e.searchTree(ctx, cleanTree, current); current.holder.Reason == "" {
+				cleanTree = current
+			}
+		}
+		if current.holder.Reason != "" {
+			isTargetListed[current.target] = true
+			e.addHolder(current.holder)
+		}
+	}
+	for _, series := range set.series {
+		isAffected := hasBlocks[series.Directory] || len(e.listSuffixes(series.Directory, string(series.Path))) > 0
+		if hasBlocks[series.Directory] && !slices.ContainsFunc(set.trees, func(current *tree) bool {
+			return current.target == nil && current.series == series.Directory && current.holder.Reason != ""
+		}) {
+			e.addHolder(Holder{
+				"series", string(series.Path), "a running or interrupted snapshot command holds blocks of the file",
+				"wait for it, or create and delete a snapshot of the directory",
+			})
+		}
+		for _, record := range series.Mirrors {
+			if opened := set.targets[record.Location]; opened == nil || !isTargetListed[opened] {
+				e.addMirrorResult(record, isAffected, isTargetClean[opened], set.targetErrors[record.Location])
+			}
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// addMirrorResult takes a mirror none of whose snapshots is a holder. One that cannot be read stops the erasure
+// only if its series isAffected.
+func (e *Erasure) addMirrorResult(record *snapshotpb.Mirror, isAffected, isClean bool, readErr error) {
+	holder, outcome := Holder{Kind: "mirror", Name: record.Location}, Outcome{Kind: "mirror", Name: record.Location}
+	switch {
+	case readErr != nil && isAffected:
+		holder.Reason = fmt.Sprintf("it cannot be read: %v", readErr)
+		holder.Action = "give its key with --key-file, or destroy it and run \"vulcan mirror forget\""
+	case readErr != nil:
+		outcome.Problem = readErr.Error()
+	case isAffected && record.ActiveSnapshot != "":
+		holder.Reason, holder.Action = "a push is running or was interrupted", "let a push finish"
+	case !isClean:
+		holder.Reason, holder.Action = reasonBlocks, "run \"vulcan mirror delete\" without a name"
+	}
+	if holder.Reason != "" {
+		e.addHolder(holder)
+	} else if !slices.Contains(e.Receipt.Outcomes, outcome) {
+		e.Receipt.Outcomes = append(e.Receipt.Outcomes, outcome)
+	}
+}
+
+func (e *Erasure) findBlockAtTarget(ctx context.Context, opened *target.Target) (bool, error) {
+	for hash := range e.hashes {
+		if isFound, err := opened.HasBlock(ctx, hash); isFound || err != nil {
+			return isFound, err
+		}
+	}
+	return false, nil
+}
+
+var errBlockFound = errors.New(reasonBlocks)
+
+// searchTree returns the reason why current is a holder, or "". It skips what current shares with cleanTree,
+// which may be nil.
+func (e *Erasure) searchTree(ctx context.Context, cleanTree, current *tree) string {
+	var cleanRoot *snapshotpb.Entry
+	if cleanTree != nil && cleanTree.target == current.target {
+		cleanRoot = cleanTree.root
+	}
+	err := snapshottree.VisitNewBlocks(ctx, current.readNode, cleanRoot, current.root,
+		func(_ context.Context, reference *snapshotpb.BlockReference) error {
+			if e.hashes[block.Hash(reference.Hash)] {
+				return errBlockFound
+			}
+			return nil
+		})
+	switch {
+	case err == nil:
+		return ""
+	case errors.Is(err, errBlockFound):
+		return reasonBlocks
+	}
+	return fmt.Sprintf("it cannot be read: %v", err)
+}
