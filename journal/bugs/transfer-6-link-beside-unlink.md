@@ -19,3 +19,7 @@ invalidation that keeps the kernel from storing it. If /proc does not show the t
 **Cost:** A few reads of /proc per removal of a name of a file that has others.
 
 **Test:** `TestKernelIdentity/LinksBesideUnlinksOfOtherNamesSucceed` and `LinksBesideUnlinksAndStatsSucceed`.
+
+**Later fix:** `TestLinkOfGrowingFileIntoRootWithShortLivedReaders` failed in 6 of 102 runs, and in none of 44 after this fix. By reading, the kernel discards the LOOKUP reply of an unlink
+beside a notification, so the node keeps the count 1 from before the link, and the unlink lowers it to 0 under a `link` that already has that node.
+An unlink now gets its own node if the shared one may have a count of 1 for a file with more names.

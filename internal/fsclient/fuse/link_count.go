@@ -96,6 +96,14 @@ func (n *kernelNode) mayLookUnlinked() bool {
 	return !n.replyTime.IsZero() && n.minLinkCount <= 0
 }
 
+// mayLoseLastLink reports whether an unlink through n may lower the kernel's link count to 0, although the file has
+// linkCount names. A link that has already looked up n would then fail.
+func (n *kernelNode) mayLoseLastLink(linkCount uint32) bool {
+	n.inode.mu.Lock()
+	defer n.inode.mu.Unlock()
+	return linkCount > 1 && !n.replyTime.IsZero() && n.minLinkCount <= 1
+}
+
 // canLinkNode reports whether link can use n, the node of a regular file. Another node would make the paths of its
 // descriptors end in "(deleted)". The mount does not learn which replies the kernel has stored, so it asks.
 func (fs *fileSystem) canLinkNode(ctx context.Context, n *kernelNode) bool {

@@ -203,7 +203,8 @@ func (fs *fileSystem) selectViewForCall(
 	if n == nil {
 		return view, kind, nil
 	}
-	if call.MayRename() && n.id == tracked.earlierNode || call.MayLink() && !fs.canLinkNode(ctx, n) {
+	if call.MayRename() && n.id == tracked.earlierNode || call.MayLink() && !fs.canLinkNode(ctx, n) ||
+		call.IsUnlink() && n.mayLoseLastLink(state.Attributes.LinkCount) {
 		view.Release()
 		kind = openfile.AnchorView
 		view, err = fs.selectView(ctx, at, state, openfile.ViewRequest{Kind: kind, Thread: thread, NeedsOwnView: true})

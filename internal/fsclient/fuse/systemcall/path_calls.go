@@ -5,6 +5,12 @@ import "golang.org/x/sys/unix"
 // linkCalls has the calls that add a hard link.
 var linkCalls = map[uint64]bool{unix.SYS_LINKAT: true}
 
+// unlinkCalls has the calls that remove a name of a file.
+var unlinkCalls = map[uint64]bool{unix.SYS_UNLINKAT: true}
+
+// IsUnlink reports whether the call is one of those.
+func (c Call) IsUnlink() bool { return unlinkCalls[c.number] }
+
 // MayRename reports whether the call is a rename or is unknown.
 func (c Call) MayRename() bool {
 	_, isRename := renamePathIndexes[c.number]
