@@ -44,7 +44,8 @@ linters:
             - { pkg: github.com/hanwen/go-fuse, desc: only the mount knows FUSE }
         # Each remaining rule lists the packages that may import one layer.
         metadata-node:
-          files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{daemon,meta,multiraft,testing}/**"]
+          # A backup file has the metadata node's records, which a restore can divide among more shards.
+          files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{daemon,meta,multiraft,testing,tools/backupfile}/**"]
           deny:
             - { pkg: github.com/vulcan-fs/vulcan/internal/meta, desc: use RPC }
             - { pkg: github.com/vulcan-fs/vulcan/internal/multiraft, desc: use RPC }

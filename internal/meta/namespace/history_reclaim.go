@@ -123,17 +123,22 @@ func (e *execution) appendBatch(project uint64, batch *shardpb.HistoryBatch) err
 	if err != nil {
 		return err
 	}
+	countBatch(history, e.index, batch)
+	if err := writeRecord(e.batch, e.makeBatchKey(project, e.index), batch); err != nil {
+		return err
+	}
+	return e.writeProjectHistory(history)
+}
+
+// countBatch adds the newest batch, which has the log index, to history.
+func countBatch(history *namespacepb.ProjectHistory, index uint64, batch *shardpb.HistoryBatch) {
 	if history.OldestIndex == 0 {
-		setOldestBatch(history, e.index, batch)
+		setOldestBatch(history, index, batch)
 	}
 	for _, item := range batch.Items {
 		history.Bytes += item.HistoryBytes
 	}
 	history.ItemCount += int64(len(batch.Items))
-	if err := writeRecord(e.batch, e.makeBatchKey(project, e.index), batch); err != nil {
-		return err
-	}
-	return e.writeProjectHistory(history)
 }
 
 func setOldestBatch(history *namespacepb.ProjectHistory, index uint64, batch *shardpb.HistoryBatch) {

@@ -21,9 +21,13 @@ func (r Reader) ReadQuota(project uint64) (*namespacepb.Quota, error) {
 	return quota, err
 }
 
+func isEmptyQuota(quota *namespacepb.Quota) bool {
+	return quota.Limit.SizeVT() == 0 && quota.LocalUsage.SizeVT() == 0 && quota.FormerLimit == nil
+}
+
 func (e *execution) writeQuota(quota *namespacepb.Quota) error {
 	quotaKey := e.makeKey(tableQuota).addNumber(quota.Project)
-	if quota.Limit.SizeVT() == 0 && quota.LocalUsage.SizeVT() == 0 && quota.FormerLimit == nil {
+	if isEmptyQuota(quota) {
 		return e.deleteCachedRecord(quotaKey)
 	}
 	return e.writeCachedRecord(quotaKey, quota)
@@ -95,12 +99,17 @@ func (e *execution) setProject(inode *shardpb.InodeRecord, project uint64, endsS
 		// Unlike a count, the time does not recur after the restore of a backup.
 		inode.Attributes.ProjectGeneration = max(inode.Attributes.ProjectGeneration+1, uint64(e.now))
 	}
-	byteCount, inodeCount := getLinkedBytes(inode), int64(1)
-	if inode.Attributes.LinkCount == 0 {
-		byteCount, inodeCount = inode.OrphanBytes, 0
-	}
+	byteCount, inodeCount := getCountedUsage(inode)
 	return errors.Join(
 		e.addProjectUsage(previous, -byteCount, -inodeCount), e.addProjectUsage(project, byteCount, inodeCount))
+}
+
+// getCountedUsage returns what an inode other than a partition adds to its project's usage.
+func getCountedUsage(inode *shardpb.InodeRecord) (byteCount, inodeCount int64) {
+	if inode.Attributes.LinkCount == 0 {
+		return inode.OrphanBytes, 0
+	}
+	return getLinkedBytes(inode), 1
 }
 
 // getLinkedBytes returns what an inode adds to the usage while it has a link.

@@ -83,6 +83,8 @@ func (r *fileReader) readPages(visit func(*backuppb.Page) error) error {
 			return fmt.Errorf("read the backup: %w", err)
 		case page.ShardId == 0 || int(page.ShardId) > len(isEnded) || isEnded[page.ShardId-1]:
 			return fmt.Errorf("the backup has an unexpected page of shard %d", page.ShardId)
+		case len(page.Keys) != len(page.Values):
+			return fmt.Errorf("the backup has a malformed page of shard %d", page.ShardId)
 		case len(page.Keys) == 0:
 			isEnded[page.ShardId-1] = true
 		default:

@@ -43,7 +43,8 @@ func Restore(ctx context.Context, client *controlclient.Client, input io.Reader)
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := checkDestination(ctx, client, file); err != nil {
+	layout, err := checkDestination(ctx, client, file)
+	if err != nil {
 		return Summary{}, err
 	}
 	// The revocations come first, because the shards serve reads during the import.
@@ -53,14 +54,14 @@ func Restore(ctx context.Context, client *controlclient.Client, input io.Reader)
 		return Summary{}, err
 	}
 	r := &restorer{
-		client: client, id: rand.Uint64(), sequences: make([]uint64, file.getShardCount()),
+		client: client, id: rand.Uint64(), sequences: make([]uint64, len(layout.Groups)-1),
 		attempt: begun.RestoreAttempt, backupID: file.header.Backup.GetId(),
 	}
 	err = r.sendToAllShards(ctx, &backuppb.RestoreStep{
 		Action: &backuppb.RestoreStep_Clear{Clear: file.header.IndexOffset + indexOffsetStep},
 	})
 	if err == nil {
-		err = file.readPages(func(page *backuppb.Page) error {
+		err = file.readDividedPages(layout, func(page *backuppb.Page) error {
 			return r.sendStep(ctx, ids.GroupID(page.ShardId), &backuppb.RestoreStep{
 				Action: &backuppb.RestoreStep_Write{Write: page},
 			})
@@ -84,20 +85,23 @@ func Restore(ctx context.Context, client *controlclient.Client, input io.Reader)
 	return newSummary(file.header.Backup), err
 }
 
-func checkDestination(ctx context.Context, client *controlclient.Client, file *fileReader) error {
+// checkDestination returns the layout of the cluster.
+func checkDestination(
+	ctx context.Context, client *controlclient.Client, file *fileReader,
+) (*controlpb.MetadataLayout, error) {
 	clusterMap, err := client.BootstrapForRestore(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if shardCount := len(clusterMap.GetShards()); shardCount != file.getShardCount() {
-		return fmt.Errorf("the cluster has %d shards; found it with meta.shard_count = %d, as in the backup",
-			shardCount, file.getShardCount())
+	if shardCount := len(clusterMap.GetShards()); shardCount%file.getShardCount() != 0 {
+		return nil, fmt.Errorf("the cluster has %d shards; found it with meta.shard_count = %d, as in the backup, "+
+			"or with a multiple of that", shardCount, file.getShardCount())
 	}
 	if actual := clusterMap.Record().GetClusterVersion(); uint32(actual) < file.header.FormatVersion {
-		return fmt.Errorf("the cluster version is %d, and the backup needs %d; upgrade the metadata nodes",
+		return nil, fmt.Errorf("the cluster version is %d, and the backup needs %d; upgrade the metadata nodes",
 			actual, file.header.FormatVersion)
 	}
-	return clusterMap.Record().CheckUnused()
+	return clusterMap.Record().Metadata, clusterMap.Record().CheckUnused()
 }
 
 func (r *restorer) sendStep(ctx context.Context, shard ids.GroupID, step *backuppb.RestoreStep) error {
