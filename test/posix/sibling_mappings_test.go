@@ -19,6 +19,7 @@ func TestOpensThatPrecedeAMapping(t *testing.T) {
 		testCountersInOnePageOfTwoInodesLoseNoIncrement,
 		testConcurrentCallsOnThreeInodesSeeEarlierOnes,
 		testMsyncUndoesNoWriteOfAnotherInode,
+		testRunningExtensionShowsNoPadding,
 		testEarlierIndependentOpenWritesIntoAMapping,
 		testEarlierReaderKeepsItsVersionBesideStores,
 		testIncrementAfterAReadUndoesNoStore,
@@ -117,6 +118,27 @@ for offset in range(1, 501): os.pwrite(writer, b"W", offset)
 is_finished[0] = 1
 assert os.wait()[1] == 0
 send_line(str(500 - mapping[1:501].count(b"W")))`))
+}
+
+// An open or a stat must not raise the size of an inode whose last page still lacks the running write.
+func testRunningExtensionShowsNoPadding(t *testing.T, f fixture) {
+	require.Equal(t, "[0, 0, 0]", runMappedWorkers(t, f, "file", `
+reader, writer = open_file(), open_file()
+state = memoryview(mmap.mmap(-1, 16)).cast("Q")
+mapping = mmap.mmap(reader, 0)
+mapping[0] = ord("M")
+state[0] = 3 * page_bytes
+def check_tail():
+    offset = state[0] - 1
+    tail = os.pread(reader, 100, offset)
+    assert 0 not in tail, (offset, tail, state[0], os.pread(reader, 100, offset))
+for step in check_tail, lambda: os.fstat(reader), lambda: os.close(open_file()):
+    if os.fork() == 0:
+        while not state[1]: step()
+        os._exit(0)
+for _ in range(300): state[0] += os.pwrite(writer, b"W" * 10, state[0])
+state[1] = 1
+send_line(str([os.wait()[1] for _ in range(3)]))`))
 }
 
 func testEarlierIndependentOpenWritesIntoAMapping(t *testing.T, f fixture) {

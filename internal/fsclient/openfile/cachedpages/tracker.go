@@ -8,6 +8,7 @@
 package cachedpages
 
 import (
+	"math"
 	"os"
 	"slices"
 
@@ -85,6 +86,19 @@ func (t *Tracker) RecordMissing(pages filedata.Range) {
 type Watch struct {
 	remaining filedata.RangeSet
 	done      chan struct{}
+	maxSize   int64
+}
+
+// LimitSize notes that the pages have padding from size on, so the kernel's size must not exceed it.
+func (w *Watch) LimitSize(size int64) { w.maxSize = size }
+
+// GetMaxSize returns the lowest such limit of the watches that are neither done nor stopped.
+func (t *Tracker) GetMaxSize() int64 {
+	maxSize := int64(math.MaxInt64)
+	for _, watch := range t.watches {
+		maxSize = min(maxSize, watch.maxSize)
+	}
+	return maxSize
 }
 
 // Done is closed once a READ of each of the pages has arrived since StartWatch.
@@ -92,7 +106,7 @@ func (w *Watch) Done() <-chan struct{} { return w.done }
 
 // StartWatch returns a Watch of pages, which the caller must pass to StopWatch.
 func (t *Tracker) StartWatch(pages filedata.Range) *Watch {
-	watch := &Watch{remaining: filedata.RangeSet{pages}, done: make(chan struct{})}
+	watch := &Watch{remaining: filedata.RangeSet{pages}, done: make(chan struct{}), maxSize: math.MaxInt64}
 	t.watches = append(t.watches, watch)
 	return watch
 }
