@@ -19,3 +19,6 @@ It concerns a mapped last page that must be evicted.
 2. That function ignores references. A reader between `filemap_get_pages` and `i_size_read` has one, has sent no request, and is runnable, so
    `/proc` does not show its call.
 3. The mount has no way to write to the evicted page, or to learn when its last reference ends. It could only refuse every later extension.
+
+**Checked** by a second model against `invalidate_inode_pages2_range` of Linux 6.12. The proof holds for a mapped page. It does not cover a stale last
+page that no process has mapped: `POSIX_FADV_DONTNEED` could evict that one only while it has no reference, as `last_page.go` does for readers.
