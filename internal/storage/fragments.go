@@ -1,17 +1,24 @@
 package storage
 
 import (
+	"cmp"
+	"context"
+
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/coding"
 )
 
 // addFragmentMasks describes the node's fragments of hash in replica.
 func (node *Node) addFragmentMasks(hash block.Hash, verify bool, replica *storagepb.Replica) error {
-	if clusterMap := node.control.GetMap(); clusterMap != nil && clusterMap.Record().Coding == nil {
-		return nil
-	}
-	fragments, err := node.store.ListFragments(hash)
+	fragments, err := node.listFragments(hash)
 	for _, info := range fragments {
 		bit, verifyErr := uint32(1)<<info.GetFragmentIndex(), error(nil)
 		if verify || info.IsUnverified {
@@ -27,4 +34,66 @@ func (node *Node) addFragmentMasks(hash block.Hash, verify bool, replica *storag
 		}
 	}
 	return err
+}
+
+func (node *Node) newCoder(registration *controlclient.Registration, member *membership) *coding.Coder {
+	return coding.New(coding.Options{
+		NodeID: registration.NodeID(), Store: node.store, Maps: node.control, Pool: node.options.Endpoint.Pool,
+		Throttle: node.throttle, OnDrop: node.scheduleCompaction,
+		GetCycle: func() *controlpb.GCCycle {
+			cycle, _ := registration.WatchCycle()
+			return cycle
+		},
+		MarkDirty: func(groups ...placement.Group) { member.repairer.MarkDirty(groups...) },
+		Logger:    node.options.Logger, Registerer: node.options.Registerer,
+	})
+}
+
+// findCoder returns an error of the kind NotFound unless the node has a fragment of hash.
+func (node *Node) findCoder(ctx context.Context, hash block.Hash) (*coding.Coder, error) {
+	if fragments, err := node.listFragments(hash); len(fragments) == 0 {
+		return nil, cmp.Or[error](err, fserr.New(fserr.NotFound, "block %s", hash))
+	}
+	member, err := node.waitForMembership(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return member.coder, nil
+}
+
+// listFragments does not read the index in a cluster that has never had erasure coding.
+func (node *Node) listFragments(hash block.Hash) ([]blockstore.Info, error) {
+	if clusterMap := node.control.GetMap(); clusterMap != nil && clusterMap.Record().Coding == nil {
+		return nil, nil
+	}
+	return node.store.ListFragments(hash)
+}
+
+// readCodedRange answers a get of a block of which the node has no full copy.
+func (node *Node) readCodedRange(ctx context.Context, part block.Range) ([]byte, error) {
+	coder, err := node.findCoder(ctx, part.Hash)
+	if err != nil {
+		return nil, err
+	}
+	return coder.ReadRange(ctx, part, rpc.GetPeer(ctx).Role != pki.RoleStorage)
+}
+
+func (node *Node) handleGetFragment(
+	ctx context.Context, request *storagepb.GetFragmentRequest, _ []byte,
+) (*storagepb.GetFragmentResponse, []byte, error) {
+	if request.IsForClient {
+		node.throttle.RecordClientCall()
+	}
+	payload, err := coding.HandleGetFragment(ctx, node.store, request)
+	return &storagepb.GetFragmentResponse{}, payload, err
+}
+
+func (node *Node) handleOfferFragments(
+	ctx context.Context, request *storagepb.OfferFragmentsRequest,
+) (*storagepb.OfferResponse, error) {
+	member, err := node.waitForMembership(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return member.coder.HandleOffer(ctx, request)
 }

@@ -41,9 +41,15 @@ func (node *Node) handleGet(
 	if response.IsHot = !node.hotBlocks.AdmitRead(part); response.IsHot {
 		// A node without the block must not collect its readers.
 		_, err := node.store.Lookup(hash)
+		if fserr.Is(err, fserr.NotFound) {
+			_, err = node.findCoder(ctx, hash)
+		}
 		return response, nil, err
 	}
 	payload, err := node.store.Read(ctx, hash, part.Offset, part.Length)
+	if fserr.Is(err, fserr.NotFound) && !request.IsCopyOnly {
+		payload, err = node.readCodedRange(ctx, part)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

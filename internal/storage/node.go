@@ -29,6 +29,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/coding"
 	"github.com/vulcan-fs/vulcan/internal/storage/diskset"
 	"github.com/vulcan-fs/vulcan/internal/storage/probe"
 	"github.com/vulcan-fs/vulcan/internal/storage/redirect"
@@ -109,6 +110,7 @@ type Node struct {
 type membership struct {
 	registration *controlclient.Registration
 	repairer     *repair.Repairer
+	coder        *coding.Coder
 	sweeper      sweep.Sweeper
 	peerProber   *probe.PeerProber
 }
@@ -198,6 +200,7 @@ func (node *Node) run(ctx context.Context) error {
 	workers.Go(func() { node.updateMetadataRecord(ctx) })
 	workers.Go(func() { member.peerProber.Run(ctx) })
 	workers.Go(func() { member.repairer.Run(ctx) })
+	workers.Go(func() { member.coder.Run(ctx) })
 	workers.Go(func() { node.runSweeps(ctx, member) })
 	workers.Go(func() { node.runCompactions(ctx) })
 	workers.Go(func() { clustertime.FollowLeader(ctx, node.control) })
@@ -222,7 +225,9 @@ func (node *Node) newMembership(registration *controlclient.Registration) *membe
 	var reported repair.Status
 	member := &membership{registration: registration, sweeper: sweeper}
 	member.peerProber = probe.NewPeerProber(registration.NodeID(), node.control, node.options.Endpoint.Pool)
+	member.coder = node.newCoder(registration, member)
 	member.repairer = repair.New(repair.Options{
+		Coder:    member.coder,
 		NodeID:   registration.NodeID(),
 		Store:    node.store,
 		Maps:     node.control,

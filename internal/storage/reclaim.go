@@ -79,6 +79,7 @@ func (node *Node) sweepCycle(
 	if err != nil {
 		return err
 	}
+	member.coder.ObserveSweep()
 	audit := repair.Audit{Missing: result.Missing, CycleEpoch: ids.Epoch(cycle.Epoch)}
 	if !result.IsTruncated() {
 		audit.Version = ids.MapVersion(cycle.MapVersion)

@@ -34,6 +34,8 @@ func (node *Node) registerHandlers() {
 	linkprobe.ServeProbes(server)
 	storagepb.Echo.Handle(server, node.handleEcho)
 	storagepb.Check.Handle(server, node.handleCheck)
+	storagepb.GetFragment.Handle(server, node.handleGetFragment)
+	storagepb.OfferFragments.Handle(server, node.handleOfferFragments)
 	storagepb.Purge.Handle(server, node.handlePurge)
 	storagepb.ReportCorrupt.Handle(server, node.handleReportCorrupt)
 	storagepb.Offer.Handle(server, bindRepairer(node, (*repair.Repairer).HandleOffer))
@@ -99,7 +101,9 @@ func (node *Node) handleStamp(ctx context.Context, request *storagepb.StampReque
 		for blockIndex, hash := range hashes {
 			blocks[blockIndex] = blockstore.Info{Hash: hash, Stamp: ids.Epoch(request.Epoch)}
 		}
-		stamped, err = node.store.RaiseStamps(blocks)
+		if stamped, err = node.store.RaiseStamps(blocks); err == nil {
+			node.member.Load().coder.StampStripes(ctx, hashes, ids.Epoch(request.Epoch), stamped)
+		}
 		return err
 	})
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/coding"
 )
 
 const (
@@ -59,6 +60,7 @@ func (r round) selectTasks(tasks []*task) (selected []*task) {
 type pass struct {
 	*Repairer
 	clusterMap *placement.Map
+	stripes    *coding.Pass
 	// isSpreading is the result of shouldSpreadCopies.
 	isSpreading bool
 
@@ -89,7 +91,8 @@ type groupResult struct {
 func newPass(repairer *Repairer, clusterMap *placement.Map) *pass {
 	return &pass{
 		Repairer: repairer, clusterMap: clusterMap, isSpreading: repairer.shouldSpreadCopies(clusterMap),
-		failed: make(map[*placement.Node]bool), availableBytes: make(map[ids.NodeID]uint64),
+		stripes: repairer.options.Coder.NewPass(clusterMap),
+		failed:  make(map[*placement.Node]bool), availableBytes: make(map[ids.NodeID]uint64),
 	}
 }
 
@@ -126,24 +129,8 @@ func (pass *pass) isOutdatedBy(current *placement.Map) bool {
 		})
 }
 
-// cancelOnMap returns a context that ends once the node has a map for which condition holds.
 func (pass *pass) cancelOnMap(ctx context.Context, condition func(*placement.Map) bool) (context.Context, func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	go func() {
-		defer cancel()
-		for {
-			current, mapChanged := pass.options.Maps.WatchMap()
-			if condition(current) {
-				return
-			}
-			select {
-			case <-mapChanged:
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	return ctx, cancel
+	return coding.CancelOnMap(ctx, pass.options.Maps, condition)
 }
 
 // advanceGroups applies the complete results of a round to groups. It reports
@@ -200,8 +187,17 @@ func (pass *pass) runRound(ctx context.Context, current round) error {
 }
 
 func (pass *pass) repairPage(ctx context.Context, page []*task, current round) error {
+	fragments := slices.DeleteFunc(slices.Clone(page), func(task *task) bool { return !task.IsFragment() })
+	if err := pass.repairFragments(ctx, fragments, current); err != nil {
+		return err
+	}
+	page = slices.DeleteFunc(page, (*task).IsFragment)
 	pass.queryOwners(ctx, page, false)
-	tasks := pass.removeGarbage(ctx, slices.DeleteFunc(slices.Clone(page), (*task).isFinished))
+	tasks, err := pass.removeCodedCopies(ctx,
+		pass.removeGarbage(ctx, slices.DeleteFunc(slices.Clone(page), (*task).isFinished)))
+	if err != nil {
+		return err
+	}
 	pass.findFallbackCopies(ctx, tasks)
 	selected := current.selectTasks(tasks)
 	if pass.isSpreading {
@@ -220,25 +216,31 @@ func (pass *pass) repairPage(ctx context.Context, page []*task, current round) e
 
 // recordPage adds a page, and those of its tasks that are unfinished, to results.
 func (pass *pass) recordPage(page, unfinished []*task) {
-	degraded := slices.DeleteFunc(slices.Clone(unfinished), func(task *task) bool { return !pass.isDegraded(task) })
-	pending := slices.DeleteFunc(slices.Clone(unfinished), pass.isWaitingForSpace)
+	isDegraded, isPending := make([]bool, len(unfinished)), make([]bool, len(unfinished))
+	for index, task := range unfinished {
+		isDegraded[index], isPending[index] = pass.isDegraded(task), !pass.isWaitingForSpace(task)
+	}
 	pass.mu.Lock()
 	defer pass.mu.Unlock()
 	getResult := func(task *task) *groupResult { return pass.results[placement.GetGroup(task.Hash)] }
 	for _, task := range page {
 		getResult(task).processedCount++
 	}
-	for _, task := range unfinished {
-		getResult(task).unfinishedCount++
-		if task.isDeferred {
-			getResult(task).deferredCount++
-		}
+	for index, task := range unfinished {
+		getResult(task).addUnfinished(task.isDeferred, isDegraded[index], isPending[index])
 	}
-	for _, task := range degraded {
-		getResult(task).degradedCount++
+}
+
+func (result *groupResult) addUnfinished(isDeferred, isDegraded, isPending bool) {
+	result.unfinishedCount++
+	if isDeferred {
+		result.deferredCount++
 	}
-	for _, task := range pending {
-		getResult(task).pendingCount++
+	if isDegraded {
+		result.degradedCount++
+	}
+	if isPending {
+		result.pendingCount++
 	}
 }
 
@@ -262,17 +264,18 @@ func (pass *pass) isDegraded(task *task) bool {
 // removeGarbage leaves garbage to the sweep. Otherwise a node that has not
 // swept yet would restore it on those that have.
 func (pass *pass) removeGarbage(ctx context.Context, tasks []*task) []*task {
-	blocks := make([]blockstore.Info, len(tasks))
-	for blockIndex, task := range tasks {
-		blocks[blockIndex] = task.Info
-	}
+	garbage := pass.findGarbage(ctx, listRecords(tasks))
+	return slices.DeleteFunc(tasks, func(task *task) bool { return garbage[task.Hash] })
+}
+
+func (pass *pass) findGarbage(ctx context.Context, blocks []blockstore.Info) map[block.Hash]bool {
 	ctx, cancel := context.WithTimeout(ctx, marksTimeout)
 	defer cancel()
 	garbage, err := pass.options.FindGarbage(ctx, blocks)
 	if err != nil {
 		pass.options.Logger.Debug("repairing without marks", "error", err)
 	}
-	return slices.DeleteFunc(tasks, func(task *task) bool { return garbage[task.Hash] })
+	return garbage
 }
 
 // queryOwners sets isStored from the owners' indexes or, with confirm, has the

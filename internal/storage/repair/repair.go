@@ -41,6 +41,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/coding"
 	"github.com/vulcan-fs/vulcan/internal/storage/sweep"
 	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
 )
@@ -60,15 +61,6 @@ const (
 	warningInterval  = 10 * time.Second
 )
 
-// MapSource supplies the cluster map. The version never decreases, also not
-// across a restart of the node.
-type MapSource interface {
-	// WatchMap returns the map and a channel that closes when it changes.
-	WatchMap() (*placement.Map, <-chan struct{})
-	// WaitForMap returns a map with at least the given version.
-	WaitForMap(ctx context.Context, version ids.MapVersion) (*placement.Map, error)
-}
-
 // Store is the part of a blockstore.Store or diskset.Set that repair uses.
 type Store interface {
 	sweep.Store
@@ -81,9 +73,11 @@ type Store interface {
 
 // Options configures a Repairer. Only Registerer may be nil.
 type Options struct {
-	NodeID   ids.NodeID
-	Store    Store
-	Maps     MapSource
+	NodeID ids.NodeID
+	Store  Store
+	Maps   coding.MapSource
+	// Coder repairs the stripes of fragments.
+	Coder    *coding.Coder
 	Pool     *rpc.Pool
 	Throttle *throttle.Throttle
 	// FindGarbage returns those of blocks, which are in hash order, that the
@@ -286,7 +280,8 @@ func (repairer *Repairer) planGroups(clusterMap *placement.Map) error {
 	repairer.storedGroupCount = len(groups)
 	repairer.addDirty(slices.DeleteFunc(groups, func(group placement.Group) bool {
 		return previous != nil && repairer.isOwner(clusterMap, group) && !hasOneOwnerLeft(clusterMap, group) &&
-			slices.EqualFunc(previous.GetCandidates(group), clusterMap.GetCandidates(group), isSameProcess)
+			slices.EqualFunc(previous.GetCandidates(group), clusterMap.GetCandidates(group), isSameProcess) &&
+			isStripeUnchanged(previous, clusterMap, group)
 	}))
 	repairer.plannedMap = clusterMap
 	return nil

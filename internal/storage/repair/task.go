@@ -67,3 +67,11 @@ func (task *task) isMissingOnOwner() bool {
 func (task *task) isFinished() bool {
 	return !task.isMissingOnOwner() && (!task.isSurplus || task.isDropped)
 }
+
+func listRecords(tasks []*task) []blockstore.Info {
+	records := make([]blockstore.Info, len(tasks))
+	for index, task := range tasks {
+		records[index] = task.Info
+	}
+	return records
+}
