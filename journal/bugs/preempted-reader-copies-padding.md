@@ -20,5 +20,6 @@ It concerns a mapped last page that must be evicted.
    `/proc` does not show its call.
 3. The mount has no way to write to the evicted page, or to learn when its last reference ends. It could only refuse every later extension.
 
-**Checked** by a second model against `invalidate_inode_pages2_range` of Linux 6.12. The proof holds for a mapped page. It does not cover a stale last
-page that no process has mapped: `POSIX_FADV_DONTNEED` could evict that one only while it has no reference, as `last_page.go` does for readers.
+**Checked** by a second model against `invalidate_inode_pages2_range` of Linux 6.12. The proof holds for a mapped page, and extends to the other
+pages of a buffered `O_RDWR` inode. `POSIX_FADV_DONTNEED` evicts such a page only without references, which would make the case rarer. But it fails
+alike for a preempted reader and for a page that waits in a pipe indefinitely. Step 1 then applies, because a mapping of a cached page needs no request.
