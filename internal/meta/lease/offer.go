@@ -50,6 +50,17 @@ func (o *offer) addName(request *namespacepb.LeaseRequest, directory ids.Inode, 
 	if attributes == nil {
 		return
 	}
+	o.addEntry(request, attributes, name)
+	for _, further := range request.FurtherNames[:min(len(request.FurtherNames), namespacepb.MaxContentsEntries)] {
+		if namespacepb.ValidateName(further) == nil {
+			o.addEntry(new(namespacepb.LeaseRequest), attributes, further)
+		}
+	}
+}
+
+// addEntry is addName after the directory, which has attributes, was offered.
+func (o *offer) addEntry(request *namespacepb.LeaseRequest, attributes *namespacepb.Attributes, name []byte) {
+	directory := ids.Inode(attributes.Inode)
 	target, isLeasable := o.reader.ReadLeasableEntry(directory, name)
 	isQuiet := o.table.runtime.Now()-attributes.CtimeNs >= int64(quietPeriod)
 	// A split directory does not store its absent names.

@@ -84,6 +84,15 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 		}
 		r.SuspendedKeys = tmpContainer
 	}
+	if rhs := m.FurtherNames; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.FurtherNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -285,6 +294,15 @@ func (this *LeaseRequest) EqualVT(that *LeaseRequest) bool {
 	}
 	if this.IncludesPopularNames != that.IncludesPopularNames {
 		return false
+	}
+	if len(this.FurtherNames) != len(that.FurtherNames) {
+		return false
+	}
+	for i, vx := range this.FurtherNames {
+		vy := that.FurtherNames[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -576,6 +594,17 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FurtherNames) > 0 {
+		for iNdEx := len(m.FurtherNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FurtherNames[iNdEx])
+			copy(dAtA[i:], m.FurtherNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FurtherNames[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.IncludesPopularNames {
 		i--
@@ -974,6 +1003,12 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.IncludesPopularNames {
 		n += 2
+	}
+	if len(m.FurtherNames) > 0 {
+		for _, b := range m.FurtherNames {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1573,6 +1608,38 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesPopularNames = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FurtherNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FurtherNames = append(m.FurtherNames, make([]byte, postIndex-iNdEx))
+			copy(m.FurtherNames[len(m.FurtherNames)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
