@@ -12,13 +12,12 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
-	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/coding"
 )
 
 // addFragmentMasks describes the node's fragments of hash in replica.
 func (node *Node) addFragmentMasks(hash block.Hash, verify bool, replica *storagepb.Replica) error {
-	fragments, err := node.listFragments(hash)
+	fragments, err := node.store.ListFragments(hash)
 	for _, info := range fragments {
 		bit, verifyErr := uint32(1)<<info.GetFragmentIndex(), error(nil)
 		if verify || info.IsUnverified {
@@ -51,7 +50,7 @@ func (node *Node) newCoder(registration *controlclient.Registration, member *mem
 
 // findCoder returns an error of the kind NotFound unless the node has a fragment of hash.
 func (node *Node) findCoder(ctx context.Context, hash block.Hash) (*coding.Coder, error) {
-	if fragments, err := node.listFragments(hash); len(fragments) == 0 {
+	if fragments, err := node.store.ListFragments(hash); len(fragments) == 0 {
 		return nil, cmp.Or[error](err, fserr.New(fserr.NotFound, "block %s", hash))
 	}
 	member, err := node.waitForMembership(ctx)
@@ -59,14 +58,6 @@ func (node *Node) findCoder(ctx context.Context, hash block.Hash) (*coding.Coder
 		return nil, err
 	}
 	return member.coder, nil
-}
-
-// listFragments does not read the index in a cluster that has never had erasure coding.
-func (node *Node) listFragments(hash block.Hash) ([]blockstore.Info, error) {
-	if clusterMap := node.control.GetMap(); clusterMap != nil && clusterMap.Record().Coding == nil {
-		return nil, nil
-	}
-	return node.store.ListFragments(hash)
 }
 
 // readCodedRange answers a get of a block of which the node has no full copy.

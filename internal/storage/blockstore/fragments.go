@@ -65,12 +65,24 @@ func (store *Store) ReadFragment(
 	})
 }
 
+// MayHaveFragments is false only if the store has no fragment. It does no I/O.
+func (store *Store) MayHaveFragments() bool {
+	if store.acquire() != nil {
+		return true
+	}
+	defer store.release()
+	return store.index.hasFragmentsKey.Load()
+}
+
 // ListFragments returns the store's fragments of the block hash, good or corrupt.
 func (store *Store) ListFragments(hash block.Hash) (fragments []Info, _ error) {
 	if err := store.acquire(); err != nil {
 		return nil, err
 	}
 	defer store.release()
+	if !store.index.hasFragmentsKey.Load() {
+		return nil, nil
+	}
 	store.readLimits.lookups <- struct{}{}
 	defer func() { <-store.readLimits.lookups }()
 	first := hash

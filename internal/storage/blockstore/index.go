@@ -28,6 +28,7 @@ const (
 	pendingHoleKeyPrefix = 'd' // + big-endian segment id and offset of a dead record: length
 	segmentKeyPrefix     = 's' // + big-endian id: size, live bytes, live count, punched bytes
 	highestStampKey      = "h" // the highest stamp ever applied
+	fragmentsKey         = "f" // empty; present once a fragment has been stored
 	unverifiedKey        = "u" // empty; present while an entry may be unverified
 	versionKey           = "v" // format version; absent until a rebuild completes
 
@@ -87,6 +88,8 @@ type index struct {
 	db *pebble.DB
 	// unverifiedCount is at least the number of unverified entries.
 	unverifiedCount atomic.Int64
+	// hasFragmentsKey is set before the first fragment can be found.
+	hasFragmentsKey atomic.Bool
 
 	// mu serializes updates and guards the fields below. Reads do not take it.
 	mu       sync.Mutex
@@ -134,7 +137,9 @@ func openIndex(fileSystem vfs.FS, path string, logger pebbleLogger, onDamage fun
 	index := &index{db: db, segments: make(map[segmentID]segmentState)}
 	var highestStamp [1]uint64
 	_, err = readVarints(db, []byte(highestStampKey), highestStamp[:])
-	if err := errors.Join(err, index.loadSegments()); err != nil {
+	hasFragmentsKey, fragmentsErr := readVarints(db, []byte(fragmentsKey), nil)
+	index.hasFragmentsKey.Store(hasFragmentsKey)
+	if err := errors.Join(err, fragmentsErr, index.loadSegments()); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	index.highestStamp = ids.Epoch(highestStamp[0])

@@ -132,6 +132,10 @@ func (update *indexUpdate) applyRecord(record *record) error {
 			err = update.releaseRecord(previous)
 		}
 	}
+	if record.kind != 0 {
+		update.index.hasFragmentsKey.Store(true)
+		err = errors.Join(err, update.batch.Set([]byte(fragmentsKey), nil, nil))
+	}
 	record.stamp, record.applied = next.stamp, true
 	return errors.Join(err, update.set(record.hash, next))
 }

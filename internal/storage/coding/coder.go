@@ -9,6 +9,7 @@
 //     under one map, with stamps at least as high, and have reread the fragments that replace it. Its own
 //     stamp, the stripe's owners and the setting must not have changed since (B5).
 //   - Copies justify dropping a fragment only while coding is disabled, when no stripe justifies dropping a copy.
+//     A map without any setting, as from an older backup, justifies neither.
 //   - Every stored fragment and every assembled range derives from bytes that match the block's hash (B6).
 package coding
 
@@ -56,6 +57,7 @@ type Store interface {
 	RaiseStamps(blocks []blockstore.Info) ([]bool, error)
 	PutFragment(key block.Hash, stored []byte, stamp ids.Epoch) (ids.Epoch, error)
 	ReadFragment(ctx context.Context, key block.Hash, offset, length int, withPrefix bool) ([]byte, error)
+	MayHaveFragments() bool
 	ListFragments(hash block.Hash) ([]blockstore.Info, error)
 	GetUsage() (blockstore.Usage, error)
 }

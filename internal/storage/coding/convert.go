@@ -133,7 +133,7 @@ func (pass *Pass) DropCodedCopies(ctx context.Context, copies []blockstore.Info)
 
 // decodeFragments begins no copy of a block unless all its owners have the space.
 func (pass *Pass) decodeFragments(ctx context.Context, tasks []*task) error {
-	tasks = selectTasks(tasks, func(t *task) bool { return !pass.isEnabled() && t.IsFragment() })
+	tasks = selectTasks(tasks, func(t *task) bool { return pass.isDisabled() && t.IsFragment() })
 	pass.offerCopies(ctx, tasks, false)
 	canStoreCopy := func(target owner) bool {
 		capacityBytes := pass.clusterMap.Record().StorageNodes[target.ID-1].CapacityBytes
@@ -146,7 +146,7 @@ func (pass *Pass) decodeFragments(ctx context.Context, tasks []*task) error {
 
 // replaceFragments drops, if coding is disabled, each fragment whose copies all owners have just reread or fetched.
 func (pass *Pass) replaceFragments(ctx context.Context, tasks []*task) error {
-	if pass.isEnabled() {
+	if !pass.isDisabled() {
 		return nil
 	}
 	pass.offerCopies(ctx, tasks, true)

@@ -22,7 +22,7 @@ func (coder *Coder) GetReport() *controlpb.CodingReport { return coder.lastCount
 func (coder *Coder) runCounts(ctx context.Context) {
 	for delay := time.Duration(0); ctxtime.Sleep(ctx, delay); {
 		start := time.Now()
-		if setting := coder.getMap().Record().Coding; setting != nil {
+		if setting := coder.getMap().Record().Coding; setting != nil || coder.options.Store.MayHaveFragments() {
 			coder.countRecords(ctx, setting)
 		}
 		delay = max(minCountInterval, countIntervalFactor*time.Since(start))
@@ -32,7 +32,7 @@ func (coder *Coder) runCounts(ctx context.Context) {
 // countRecords keeps the last count after an error.
 func (coder *Coder) countRecords(ctx context.Context, setting *controlpb.Coding) {
 	cycle := coder.options.GetCycle()
-	report := &controlpb.CodingReport{CycleEpoch: cycle.GetEpoch(), ChangedVersion: setting.ChangedVersion}
+	report := &controlpb.CodingReport{CycleEpoch: cycle.GetEpoch(), ChangedVersion: setting.GetChangedVersion()}
 	for page, err := range coder.options.Store.ListPages(0, placement.GroupCount-1, listPageSize) {
 		if err != nil || ctx.Err() != nil {
 			return

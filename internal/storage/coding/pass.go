@@ -119,6 +119,10 @@ func (t *task) hasAllCopies() bool {
 
 func (pass *Pass) isEnabled() bool { return pass.clusterMap.Record().Coding.GetIsEnabled() }
 
+func (pass *Pass) isDisabled() bool {
+	return pass.clusterMap.Record().Coding != nil && !pass.isEnabled()
+}
+
 func (pass *Pass) isReachable(target owner) bool {
 	if target.Node == nil {
 		return false

@@ -70,12 +70,10 @@ func (coder *Coder) fetchBlockLength(
 
 // FindFragment returns the index of one of the node's fragments of hash, or an error of the kind NotFound.
 func (coder *Coder) FindFragment(hash block.Hash) (index int, _ error) {
-	if coder.getMap().Record().Coding != nil {
-		if fragments, err := coder.options.Store.ListFragments(hash); len(fragments) > 0 {
-			return fragments[0].GetFragmentIndex(), nil
-		} else if err != nil {
-			return 0, err
-		}
+	if fragments, err := coder.options.Store.ListFragments(hash); len(fragments) > 0 {
+		return fragments[0].GetFragmentIndex(), nil
+	} else if err != nil {
+		return 0, err
 	}
 	return 0, fserr.New(fserr.NotFound, "block %s", hash)
 }

@@ -24,8 +24,16 @@ func (set *Set) ReadFragment(ctx context.Context, key block.Hash, offset, length
 	})
 }
 
+// MayHaveFragments is false only if no attached disk has a fragment.
+func (set *Set) MayHaveFragments() bool {
+	return slices.ContainsFunc(set.attached.Load(), func(disk *disk) bool { return disk.store.MayHaveFragments() })
+}
+
 // ListFragments returns the fragments of the block hash on all disks.
 func (set *Set) ListFragments(hash block.Hash) ([]blockstore.Info, error) {
+	if !set.MayHaveFragments() {
+		return nil, nil
+	}
 	fragments, err := callEach(set.attached.Load(), func(disk *disk) ([]blockstore.Info, error) {
 		return disk.store.ListFragments(hash)
 	})

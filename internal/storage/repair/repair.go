@@ -67,6 +67,7 @@ type Store interface {
 	Put(hash block.Hash, data []byte, stamp ids.Epoch, hint blockstore.CacheHint) (ids.Epoch, error)
 	RaiseStamps(blocks []blockstore.Info) ([]bool, error)
 	Verify(hash block.Hash) (blockstore.Info, error)
+	MayHaveFragments() bool
 	HasMark(mark placement.Mark) (bool, error)
 	GetUsage() (blockstore.Usage, error)
 }
@@ -279,9 +280,14 @@ func (repairer *Repairer) planGroups(clusterMap *placement.Map) error {
 	}
 	repairer.storedGroupCount = len(groups)
 	repairer.addDirty(slices.DeleteFunc(groups, func(group placement.Group) bool {
-		return previous != nil && repairer.isOwner(clusterMap, group) && !hasOneOwnerLeft(clusterMap, group) &&
-			slices.EqualFunc(previous.GetCandidates(group), clusterMap.GetCandidates(group), isSameProcess) &&
-			isStripeUnchanged(previous, clusterMap, group)
+		if previous == nil || hasOneOwnerLeft(clusterMap, group) {
+			return false
+		}
+		if repairer.options.Store.MayHaveFragments() {
+			return repairer.ownsUnchangedStripe(previous, clusterMap, group)
+		}
+		return repairer.isOwner(clusterMap, group) &&
+			slices.EqualFunc(previous.GetCandidates(group), clusterMap.GetCandidates(group), isSameProcess)
 	}))
 	repairer.plannedMap = clusterMap
 	return nil

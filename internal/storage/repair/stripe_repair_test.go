@@ -227,3 +227,34 @@ func TestRepairLeavesGarbageFragmentsToTheSweep(t *testing.T) {
 	cluster.sweepWithoutMarks()
 	cluster.requireRecords(0, 0)
 }
+
+// The map of a restored backup can predate the conversion.
+func TestStripeIsReadAndRepairedWithoutAnySetting(t *testing.T) {
+	cluster := newCodingCluster(t, 12)
+	cluster.convertAll()
+	cluster.editMap(func(record *controlpb.ClusterMap) { record.Coding = nil }, cluster.nodes...)
+	cluster.repairAll()
+	cluster.requireTolerance(1, cluster.nodes)
+	for _, node := range cluster.getStripe() {
+		node.deleteAll()
+		cluster.restartNode(node, cluster.nodes...)
+		cluster.repairAll()
+	}
+	cluster.convertAll()
+	cluster.requireRecords(0, 11)
+}
+
+func TestRestartOutsideTheStripeStartsNoComparison(t *testing.T) {
+	cluster := newCodingCluster(t, 12)
+	cluster.convertAll()
+	cluster.repairAll()
+	for _, node := range cluster.nodes {
+		if !slices.Contains(cluster.getStripe(), node) {
+			cluster.restartNode(node, cluster.nodes...)
+		}
+		node.isKilled.Store(true)
+	}
+	for _, node := range cluster.getStripe() {
+		require.True(t, node.runOnePass())
+	}
+}

@@ -37,15 +37,13 @@ func (pass *pass) removeCodedCopies(ctx context.Context, tasks []*task) ([]*task
 	return slices.DeleteFunc(tasks, func(task *task) bool { return isDropped[task.Hash] }), err
 }
 
-// isStripeUnchanged reports whether the fragments of group need no pass because of the change from previous to current.
-func isStripeUnchanged(previous, current *placement.Map, group placement.Group) bool {
-	if current.Record().Coding == nil {
-		return true
-	}
+// ownsUnchangedStripe reports whether the node owns a fragment of group, and the owners, which include all
+// candidates, are the same in previous and current.
+func (repairer *Repairer) ownsUnchangedStripe(previous, current *placement.Map, group placement.Group) bool {
 	before, after := previous.GetStripe(group), current.GetStripe(group)
-	return !current.IsStripeStale(group, previous.Version()) &&
+	return !slices.Contains(after[:], nil) && !slices.Contains(before[:], nil) &&
+		slices.ContainsFunc(after[:], repairer.isSelf) && !current.IsStripeStale(group, previous.Version()) &&
 		slices.EqualFunc(before[:], after[:], func(left, right *placement.Node) bool {
-			return left == right ||
-				left != nil && right != nil && isSameProcess(left, right) && left.IsOutDeferred == right.IsOutDeferred
+			return isSameProcess(left, right) && left.IsOutDeferred == right.IsOutDeferred
 		})
 }
