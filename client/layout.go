@@ -112,7 +112,7 @@ func (l *replicaLocator) locateExtents(ctx context.Context, page []*namespacepb.
 			BlockOffset: int64(extent.BlockOffset),
 			BlockLength: int64(extent.BlockLength),
 		}
-		for _, node := range clusterMap.GetAllHolders(placement.GetGroup(block.Hash(extent.Hash))) {
+		for _, node := range clusterMap.GetStripeHolders(placement.GetGroup(block.Hash(extent.Hash))) {
 			if !l.unreachableNodes[node.Name] {
 				indexesByNode[node] = append(indexesByNode[node], index)
 			}

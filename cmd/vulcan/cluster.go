@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strconv"
 	"strings"
 	"time"
 
@@ -39,6 +40,15 @@ func (o *clusterOptions) addCountFlags(command *cobra.Command) {
 	command.Flags().IntVar(&o.spec.Meta.Count, "meta", 3, "number of metadata nodes")
 	command.Flags().IntVar(&o.spec.Storage.Count, "storage", 6, "number of storage nodes")
 	command.Flags().IntVar(&o.spec.Mount.Count, "mounts", 4, "number of mounts")
+	command.Flags().Func("storage-domains", "`count` of failure domains for new storage nodes (default one per host)",
+		func(text string) error {
+			count, err := strconv.Atoi(text)
+			if err != nil || count < 1 {
+				return errors.New("expected a number above 0")
+			}
+			o.spec.Configure = localcluster.AssignRacks(count)
+			return nil
+		})
 }
 
 // openCluster returns the cluster and its nodes on this machine.

@@ -81,6 +81,7 @@ func writeStatus(w io.Writer, status *controlpb.Status) {
 	if usableCount, totalCount := countDisks(status.StorageNodes); totalCount > len(status.StorageNodes) {
 		fmt.Fprintf(w, "Disks:     %d of %d up\n", usableCount, totalCount)
 	}
+	writeCodingSummary(w, status.Coding)
 	writeSnapshotSummary(w, status.Snapshots)
 	fmt.Fprintf(w, "Sessions:  %d\n", status.SessionCount)
 	fmt.Fprintf(w, "GC:        epoch %d, horizon %d", status.Epoch, status.Horizon)

@@ -103,6 +103,11 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations: { summary: "A mirror lacks the snapshots of two days. Run 'vulcan mirror status'." }
+      - alert: VulcanCodingStalled
+        expr: max(vulcan_control_coding_pending_bytes) > 0 and changes(max(vulcan_control_coded_bytes)[30m:1m]) == 0
+        for: 6h
+        labels: { severity: warning }
+        annotations: { summary: "No waiting block has been converted for six hours. Run 'vulcan coding status'." }
       - alert: VulcanCertificateExpiring
         expr: vulcan_certificate_expiry_timestamp_seconds - time() < 60 * 86400
         labels: { severity: warning }

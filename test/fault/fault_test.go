@@ -56,6 +56,11 @@ func TestCorruptionIsDetectedAndRepaired(t *testing.T) {
 	runScenario(t, "corruption")
 }
 
+func TestCodedBlocksSurviveFaultsDuringConversion(t *testing.T) {
+	t.Parallel()
+	runScenario(t, "coding --storage 13 --duration 0 --classes saved")
+}
+
 func TestGarbageCollectionKeepsLiveBlocks(t *testing.T) {
 	runScenario(t, "churn --duration 12s --scale 0.5")
 }

@@ -64,14 +64,6 @@ func (m *Map) CountPlacedNodes() int { return len(m.history[0].getLayout().membe
 // GetStripeHolders is GetHolders for fragments.
 func (m *Map) GetStripeHolders(group Group) []*Node { return m.listHolders(group, fragment.Count) }
 
-// GetAllHolders returns the nodes that may have a copy or a fragment of a block of group.
-func (m *Map) GetAllHolders(group Group) []*Node {
-	if m.record.Coding == nil {
-		return m.GetHolders(group)
-	}
-	return m.GetStripeHolders(group)
-}
-
 // IsStripeStale is IsStale for the owners of fragments and the setting of erasure coding (B5).
 func (m *Map) IsStripeStale(group Group, version ids.MapVersion) bool {
 	return uint64(version) < m.record.Coding.GetChangedVersion() || m.hasListChanged(group, fragment.Count, version)

@@ -135,19 +135,22 @@ func (s *session) injectFaults(names []string) error {
 	}
 }
 
+func (s *session) sleepBetweenSteps() error {
+	return errors.Join(testbed.Sleep(s.ctx, time.Second), s.sleepUpTo(3*time.Second))
+}
+
 func (s *session) injectFault(name string) error {
-	pause := func() error {
-		return errors.Join(testbed.Sleep(s.ctx, time.Second), s.sleepUpTo(3*time.Second))
-	}
-	if err := pause(); err != nil {
-		return err
-	}
+	return runSteps(s.sleepBetweenSteps, func() error { return s.applyFault(name) })
+}
+
+// applyFault injects a fault at once, and returns when the cluster has recovered from it.
+func (s *session) applyFault(name string) error {
 	fmt.Fprintln(s.options.Output, "fault", name)
 	start := time.Now().UnixNano()
 	defer func() { s.injections = append(s.injections, injection{interval{start, time.Now().UnixNano()}, name}) }()
 	return runSteps(
 		func() error { return faults[name].inject(s) },
-		pause,
+		s.sleepBetweenSteps,
 		s.CheckNodes,
 		s.EndFaults,
 		func() error { return s.StartStoppedNodes(s.ctx) },

@@ -86,6 +86,7 @@ var scenarios = addPartialFaultScenarios(map[string]scenario{
 	"mount-links":    {run: (*session).runMountLinks, configure: configureMountLinks},
 	"corruption":     {run: (*session).runCorruption, configure: shortenTimers},
 	"churn":          {run: (*session).runChurn, configure: shortenTimers},
+	"coding":         {run: (*session).runCoding, configure: shortenTimers, needsLoopDisks: true},
 	"upgrade":        {run: (*session).runUpgrade, configure: shortenTimers},
 	"wave-healthy":   {run: newWaveScenario(func(*session, []testbed.Node) error { return nil })},
 	"wave-kill":      {run: newWaveScenario((*session).Kill)},

@@ -165,7 +165,7 @@ func (c *blockChecker) checkBatch(ctx context.Context) error {
 	pending := slices.Collect(maps.Values(c.batch))
 	getOtherHolders := func(group placement.Group) []*placement.Node {
 		owners := clusterMap.GetOwners(group)
-		return slices.DeleteFunc(clusterMap.GetAllHolders(group), func(node *placement.Node) bool {
+		return slices.DeleteFunc(clusterMap.GetStripeHolders(group), func(node *placement.Node) bool {
 			return slices.Contains(owners, node)
 		})
 	}

@@ -34,6 +34,16 @@ type Spec struct {
 	Configure func(Node, *config.File)
 }
 
+// AssignRacks returns a Spec.Configure that puts the storage nodes into rackCount failure domains, in turn.
+func AssignRacks(rackCount int) func(Node, *config.File) {
+	return func(node Node, file *config.File) {
+		var index int
+		if _, err := fmt.Sscanf(node.Name, string(RoleStorage)+"%d", &index); err == nil {
+			file.FailureDomain = fmt.Sprint("rack", index%rackCount)
+		}
+	}
+}
+
 // Create writes the directory of a new cluster and starts nothing. The
 // directory must be absent or empty.
 func Create(directory string, spec Spec) (*Cluster, error) {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"math"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -44,6 +45,20 @@ func (e *Editor) SetCoding(request *controlpb.SetCodingRequest, current nodeheal
 	}
 	e.Next.Coding, e.IsChanged = next, true
 	return nil
+}
+
+// adoptFragments enables coding without further conversion if a node reports fragments that the map does not
+// know of, which happens after the restore of a backup from before coding was first enabled.
+func (e *Editor) adoptFragments(storage []nodehealth.StorageNode) {
+	hasFragments := func(node nodehealth.StorageNode) bool { return node.Report.GetCoding().GetFragmentCount() > 0 }
+	if e.Next.Coding != nil || !slices.ContainsFunc(storage, hasFragments) {
+		return
+	}
+	tolerance := min(max(coding.MeasureDomains(e.Next.StorageNodes).Tolerance, 1), coding.CopyDomainTolerance)
+	e.Next.Coding = &controlpb.Coding{
+		IsEnabled: true, AfterNs: math.MaxInt64, ChangedVersion: e.Next.Version, MinDomainTolerance: uint32(tolerance),
+	}
+	e.Next.RepairVersion, e.IsChanged = e.Next.Version, true
 }
 
 func checkSpaceForCopies(current nodehealth.Snapshot) error {

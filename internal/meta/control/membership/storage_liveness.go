@@ -21,6 +21,7 @@ func (e *Editor) ReconcileStorage(
 ) {
 	e.advanceCleanVersion(current.Storage)
 	e.markEvacuatedNodes(current)
+	e.adoptFragments(current.Storage)
 	update := livenessUpdate{
 		Editor: e, timeouts: timeouts, logger: logger, now: now,
 		canTakeOut: CanTakeNodesOut(current.Storage), outage: measureOutage(current.Storage),
