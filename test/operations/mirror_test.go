@@ -271,3 +271,12 @@ func TestKilledPushKeepsItsSnapshotLagsAndResumes(t *testing.T) {
 	f.RequireCommand("mirror", "forget", "/data", f.options.Location)
 	require.Equal(t, "[]\n", f.RequireCommand("mirror", "status", "--json"))
 }
+
+func TestClientCredentialsCannotPush(t *testing.T) {
+	t.Parallel()
+	cluster, directory := testcluster.Start(t, testcluster.Options{StorageCount: 3, MountCount: 1}), t.TempDir()
+	cluster.RequireCommand("snapshot", "create", "/", "s")
+	result := cluster.RunCommand("mirror", "push", "/", directory+"/target", "--key-file", directory+"/key",
+		"--config", cluster.GetConfigPath(cluster.ListNodes(localcluster.RoleMount)[0]))
+	require.Contains(t, result.Stderr, "only an administrator")
+}

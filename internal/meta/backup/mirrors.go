@@ -22,6 +22,10 @@ const (
 	lagScanIntervalFactor = 100
 )
 
+func isMirrorUpdate(update *snapshotpb.Update) bool {
+	return update.GetSetMirror() != nil || update.GetRemoveMirror() != ""
+}
+
 // applyMirrorUpdate leaves the revision and the marks of series unchanged.
 func applyMirrorUpdate(
 	batch *pebble.Batch, seriesKey []byte, series *snapshotpb.Series, update *snapshotpb.Update,

@@ -39,6 +39,9 @@ func (s *Service) updateSeries(ctx context.Context, update *snapshotpb.Update) (
 		return nil, fserr.New(fserr.Invalid, "the update of the series of directory %d is malformed", update.Directory)
 	}
 	isScheduling := update.GetSetSchedule() != nil || update.GetPublish().GetSnapshot().GetIsScheduled()
+	if isMirrorUpdate(update) && rpc.GetPeer(ctx).Role != pki.RoleAdmin {
+		return nil, fserr.New(fserr.Denied, "only an administrator may push to a mirror or forget one")
+	}
 	if isScheduling && rpc.GetPeer(ctx).Role != pki.RoleAdmin {
 		return nil, fserr.New(fserr.Denied, "snapshot schedules need an administrator's credentials")
 	}
@@ -63,7 +66,7 @@ func (m *machine) applySeriesUpdate(batch *pebble.Batch, update *snapshotpb.Upda
 	if err != nil || series.Revision == update.Id {
 		return nil, err
 	}
-	if (update.GetSetMirror() != nil || update.GetRemoveMirror() != "") && !m.restore.GetIsImporting() {
+	if isMirrorUpdate(update) && !m.restore.GetIsImporting() {
 		return applyMirrorUpdate(batch, seriesKey, series, update)
 	}
 	if series.Revision != update.ExpectedRevision || m.restore.GetIsImporting() {
