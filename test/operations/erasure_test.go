@@ -166,6 +166,9 @@ func TestEraseListsOtherHolders(t *testing.T) {
 	f.createSnapshot("/runs", "before")
 	f.writeRevision(f.erasedPath, 10_000)
 	require.Empty(t, f.listHolders())
+	f.RequireCommand("seal", "/runs/42")
+	require.Equal(t, []string{"seal " + f.erasedPath}, f.listHolders())
+	f.RequireCommand("unseal", "/runs/42")
 
 	// Only the path leads to the first revision, because history drops it.
 	f.createSnapshot("/runs", "first")
@@ -197,7 +200,7 @@ func TestEraseListsOtherHolders(t *testing.T) {
 	require.Equal(t, []string{"mirror " + f.options.Location}, f.listHolders())
 
 	receipt := f.runErase(0, f.erasedPath, "--receipt", f.receiptPath, "--key-file", movedKeyPath)
-	require.Equal(t, "/copies/clone", receipt.Files[1].Path)
+	require.Equal(t, "/copies/clone", receipt.Files[len(receipt.Files)-1].Path)
 	require.Empty(t, f.findCanaries())
 	f.requireHealthy()
 }

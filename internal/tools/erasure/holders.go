@@ -170,10 +170,23 @@ func (e *Erasure) addFileHolders(ctx context.Context, inodes map[uint64]bool) er
 			continue
 		}
 		e.names = append(e.names, namesByInode[inode]...)
-		for _, path := range presentPaths {
-			if !slices.ContainsFunc(e.Receipt.RawPaths, func(raw []byte) bool { return string(raw) == path }) {
-				e.addHolder(Holder{"name", path, "it is another name of the file", "remove it, or erase it too"})
-			}
+		if err := e.addNameHolders(ctx, inode, presentPaths); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addNameHolders lists those present paths of an erased inode that the erasure will not or cannot remove.
+func (e *Erasure) addNameHolders(ctx context.Context, inode uint64, paths []string) error {
+	for _, path := range paths {
+		if !slices.ContainsFunc(e.Receipt.RawPaths, func(raw []byte) bool { return string(raw) == path }) {
+			e.addHolder(Holder{"name", path, "it is another name of the file", "remove it, or erase it too"})
+		}
+		if state, err := e.core.Meta.GetState(ctx, ids.Inode(inode)); err != nil {
+			return err
+		} else if state.Attributes.Seal != nil {
+			e.addHolder(Holder{"seal", path, "it is in a sealed tree", `run "vulcan unseal" on the tree's root`})
 		}
 	}
 	return nil
