@@ -28,3 +28,16 @@ times are not in log order, and it has no extended attributes.
   the metadata nodes, which would put a walk's memory and block uploads on the machines that serve the main job. An unscoped client can
   already read and change every file, so the calls reveal nothing new. They do let a compromised client machine delete snapshots, against
   which only an off-site copy protects. Schedules stay with administrators, and scoped credentials are refused.
+
+## G6 in the simulator
+
+G6 had only a model. The `gc` scenario now has exporters that pin, read a newest version, sleep for up to several cycles or past their
+session, and publish it on any shard through the production code of series. Twelve runs published 304 snapshots, and the fence refused 8.
+The scenario detects a pin that follows the read, and a publication without the fence check.
+
+G6 also needs that no published cycle scans a shard after a later fence. Otherwise the cycle could scan the series before the publication,
+and the version's own shard after its reclamation. Only the control leader's term ensured that. `ScanMarks` now refuses a fence above the
+cycle's horizon. A horizon of 0 is exempt: backups scan with it, and such a cycle sweeps nothing.
+
+A second model tested a running cluster: renames and saves across shards beside kills of every metadata node and continuous GC, low space,
+and the access rules through the snapshot mount as three users. It found no fault in snapshots.
