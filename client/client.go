@@ -25,6 +25,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/incarnation"
@@ -101,6 +102,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	endpoint.Pool.SetDefaultUser(fairqueue.NewUser(uint32(os.Geteuid())))
 	selector := incarnation.Selector{Endpoint: endpoint, Addresses: file.MetaAddresses, Logger: options.Logger}
 	if err := selector.BindCommand(ctx); err != nil {
 		endpoint.Close()

@@ -40,20 +40,7 @@ func newRegistry(endpoint *rpc.Endpoint) *prometheus.Registry {
 			Name: "vulcan_certificate_expiry_timestamp_seconds",
 			Help: "When the certificate of the process expires.",
 		}, func() float64 { return float64(identity.GetExpiry().Unix()) }),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "vulcan_rpc_queued_calls",
-			Help: "Calls of clients that wait because the node is saturated.",
-		}, func() float64 {
-			queuedCount, _ := endpoint.Server.GetAdmissionCounts()
-			return float64(queuedCount)
-		}),
-		prometheus.NewCounterFunc(prometheus.CounterOpts{
-			Name: "vulcan_rpc_refused_calls_total",
-			Help: "Calls of clients that were refused because the admission queue was full. Clients retry them.",
-		}, func() float64 {
-			_, refusedCount := endpoint.Server.GetAdmissionCounts()
-			return float64(refusedCount)
-		}),
+		admissionCollector{endpoint.Server},
 	)
 	return registry
 }

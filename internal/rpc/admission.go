@@ -1,48 +1,82 @@
 package rpc
 
 import (
-	"sync"
+	"context"
+	"errors"
+	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
+
+// The limited calls of clients pass through a fairqueue.Window, in which they wait without a goroutine.
 
 const (
-	// maxRunningCalls bounds the goroutines behind which Raft waits for a core. A quarter of it
-	// lowered a saturated node's rate by 13 to 28% (journal/overload.md).
-	maxRunningCalls = 4096
-	// Beyond maxQueuedCalls, a connection that has a queued call gets Overloaded.
+	// Beyond maxQueuedCalls, a user that has a queued call from the same client gets Overloaded.
 	maxQueuedCalls = 32768
-	// reservedCallsPerConnection is the part of maxCallsInFlight that limited calls cannot use.
+	// reservedCallsPerConnection is the part of maxCallsInFlight that limited calls cannot use. A user without a queued
+	// call can use half of it.
 	reservedCallsPerConnection = 512
-	// While calls are queued, the running ones are checked at this interval.
-	stallCheckInterval = 10 * time.Millisecond
-	// generationDuration is the longest generation of a busy process.
-	generationDuration = 500 * time.Millisecond
+	// After maxAdmissionWait a call gets Overloaded, which tells its client that the node is alive.
+	maxAdmissionWait = 10 * time.Second
+	// refusalPrefix begins the message of such an error. It is part of the protocol.
+	refusalPrefix = "not admitted: "
 )
 
-// admission limits the calls of limited methods (Method.WithAdmissionLimit) that run at once on a
-// server. The others wait without a goroutine, and their connections take turns.
-//
-// The limit protects the CPU, so calls that wait for an election or a lease must not use it up.
-// A call therefore counts only for two generations, and a generation ends early if the process is idle.
-type admission struct {
-	startCall  func(*serverCall)
-	getCPUTime func() time.Duration
+// Work is the kind of a limited call.
+type Work uint8
 
-	mu struct {
-		sync.Mutex
-		generation uint64
-		// runningCounts has the running calls of this generation and of the previous one.
-		runningCounts [2]int
-		// turns lists each connection that has queuedCalls once.
-		turns          []*serverConnection
-		queuedCount    int
-		refusedCount   uint64
-		submittedCount uint64
-		isMonitoring   bool
+// The kinds of a metadata node's calls.
+const (
+	// WorkRead reads a few records.
+	WorkRead Work = iota
+	// WorkMutation proposes a log entry.
+	WorkMutation
+	// WorkScan reads a page of records.
+	WorkScan
+)
+
+// workCosts is in units of a read. A further unit is charged per bytesPerRead of the request and the response.
+var workCosts = [...]int64{WorkRead: 1, WorkMutation: 4, WorkScan: 16}
+
+const (
+	bytesPerRead = 512
+	// A storage node's call costs its bytes, and seekCostBytes.
+	seekCostBytes = 512 << 10
+	// From largeTransferBytes, a payload noticeably delays the calls behind it on a link.
+	largeTransferBytes = 256 << 10
+)
+
+// The classes of a storage node's calls.
+const (
+	classSmallGet fairqueue.Class = iota
+	classSmallPut
+	classLargeGet
+	// classLargePut is admitted before its payload is read, and classAwaitedGet finishes when the client has its
+	// payload. So the window covers the node's link too.
+	classLargePut
+	classAwaitedGet
+)
+
+func newAdmissionWindow(endpoint *Endpoint) *fairqueue.Window {
+	options := fairqueue.WindowOptions{
+		// MaxCost bounds the goroutines behind which Raft waits for a core. A quarter of it lowered a saturated node's
+		// rate by 13 to 28% (journal/overload.md).
+		MinCost: int64(8*runtime.GOMAXPROCS(0)) * workCosts[WorkMutation], MaxCost: 4096 * workCosts[WorkMutation],
+		SharedDelay: 500 * time.Microsecond, LoneDelay: 50 * time.Millisecond,
+		MaxWait: maxAdmissionWait, GetWeights: endpoint.Weights.Load,
 	}
+	if endpoint.Identity.Role != pki.RoleMeta {
+		options.MinCost, options.MaxCost = 16<<20, 4<<30
+		options.SharedDelay, options.LoneDelay = 2*time.Millisecond, time.Second
+	}
+	return fairqueue.NewWindow(options)
 }
 
 // GetProcessCPUTime returns the user and system time of this process.
@@ -52,118 +86,124 @@ func GetProcessCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// checkCapacity returns Overloaded if connection must not add a limited call.
-func (a *admission) checkCapacity(connection *serverConnection) error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	callCount := connection.callCount.Load()
-	if callCount < maxCallsInFlight-reservedCallsPerConnection &&
-		(a.mu.queuedCount < maxQueuedCalls || len(connection.queuedCalls) == 0) {
-		return nil
-	}
-	a.mu.refusedCount++
-	return fserr.New(fserr.Overloaded, "the node has %d queued calls, and this connection has %d calls in flight",
-		a.mu.queuedCount, callCount)
+func (c *serverConnection) getFlow(h header) fairqueue.Flow {
+	return fairqueue.Flow{User: h.getUser(), Client: c.peer.Name}
 }
 
-// submitCall starts call when its turn comes. finishCall must follow its handler.
-func (a *admission) submitCall(call *serverCall) {
-	a.mu.Lock()
-	a.mu.submittedCount++
-	if a.mu.queuedCount == 0 && a.hasCapacityLocked() {
-		a.countCallLocked(call)
-		a.mu.Unlock()
-		a.startCall(call)
+// checkCapacity returns Overloaded if the limited call that h begins must not be queued.
+func (c *serverConnection) checkCapacity(h header) error {
+	s, callCount := c.server, c.callCount.Load()
+	isConnectionFull := callCount >= maxCallsInFlight-reservedCallsPerConnection
+	if !isConnectionFull && s.queuedCallCount.Load() < maxQueuedCalls {
+		return nil
+	}
+	if callCount < maxCallsInFlight-reservedCallsPerConnection/2 && !s.admission.HasWaiters(c.getFlow(h)) {
+		return nil
+	}
+	return s.refuseCall("the node has %d queued calls, and this connection has %d calls in flight",
+		s.queuedCallCount.Load(), callCount)
+}
+
+// refuseCall returns an error of the kind Overloaded that satisfies IsAdmissionRefusal.
+func (s *Server) refuseCall(format string, arguments ...any) error {
+	s.refusedCallCount.Add(1)
+	return fserr.New(fserr.Overloaded, refusalPrefix+format, arguments...)
+}
+
+// IsAdmissionRefusal reports whether err says only that other calls were ahead.
+func IsAdmissionRefusal(err error) bool {
+	classified, isClassified := errors.AsType[*fserr.Error](err)
+	return isClassified && classified.Kind == fserr.Overloaded && strings.HasPrefix(classified.Message, refusalPrefix)
+}
+
+// admitLargePayload waits for the turn of a limited call with such a payload. The later calls of the connection wait
+// too, so a client sends those of another user on another connection.
+func (call *serverCall) admitLargePayload(h header) error {
+	if !call.isLimited || h.payloadBytes < largeTransferBytes {
+		return nil
+	}
+	c, flow := call.connection, call.connection.getFlow(h)
+	flow.Class = classLargePut
+	err := c.server.admission.Acquire(c.ctx, &call.ticket, flow, seekCostBytes+int64(h.payloadBytes))
+	call.hasTicket = err == nil
+	return err
+}
+
+// submitCall runs the call when its turn comes.
+func (call *serverCall) submitCall() {
+	c, h := call.connection, call.request.header
+	if !call.isLimited || call.hasTicket {
+		c.server.workers.dispatch(call)
 		return
 	}
-	defer a.mu.Unlock()
-	connection := call.connection
-	if len(connection.queuedCalls) == 0 {
-		a.mu.turns = append(a.mu.turns, connection)
-	}
-	connection.queuedCalls = append(connection.queuedCalls, call)
-	a.mu.queuedCount++
-	if !a.mu.isMonitoring {
-		a.mu.isMonitoring = true
-		go a.monitorRunningCalls()
-	}
-}
-
-func (a *admission) finishCall(call *serverCall) {
-	a.mu.Lock()
-	if age := a.mu.generation - call.generation; age < uint64(len(a.mu.runningCounts)) {
-		a.mu.runningCounts[age]--
-	}
-	next := a.takeQueuedCallLocked()
-	a.mu.Unlock()
-	if next != nil {
-		a.startCall(next)
-	}
-}
-
-func (a *admission) hasCapacityLocked() bool {
-	return a.mu.runningCounts[0]+a.mu.runningCounts[1] < maxRunningCalls
-}
-
-func (a *admission) countCallLocked(call *serverCall) {
-	a.mu.runningCounts[0]++
-	call.generation = a.mu.generation
-}
-
-// takeQueuedCallLocked returns nil unless a queued call may start.
-func (a *admission) takeQueuedCallLocked() *serverCall {
-	if a.mu.queuedCount == 0 || !a.hasCapacityLocked() {
-		return nil
-	}
-	connection := popFirst(&a.mu.turns)
-	call := popFirst(&connection.queuedCalls)
-	if len(connection.queuedCalls) > 0 {
-		a.mu.turns = append(a.mu.turns, connection)
-	}
-	a.mu.queuedCount--
-	a.countCallLocked(call)
-	return call
-}
-
-func popFirst[T any](queue *[]*T) *T {
-	first := (*queue)[0]
-	(*queue)[0] = nil
-	*queue = (*queue)[1:]
-	return first
-}
-
-// monitorRunningCalls ends generations until no call is queued.
-func (a *admission) monitorRunningCalls() {
-	generationStart := time.Now()
-	for isMonitoring := true; isMonitoring; {
-		cpuTime := a.getCPUTime()
-		time.Sleep(stallCheckInterval)
-		isIdle := a.getCPUTime()-cpuTime < stallCheckInterval/2
-		a.mu.Lock()
-		if isIdle || time.Since(generationStart) >= generationDuration {
-			generationStart = time.Now()
-			a.mu.generation++
-			a.mu.runningCounts = [2]int{0, a.mu.runningCounts[0]}
+	flow, method := c.getFlow(h), call.handler.descriptor
+	var cost int64
+	switch {
+	case method.lane != laneBulk:
+		flow.Class, cost = fairqueue.Class(method.work), workCosts[method.work]+int64(h.messageBytes)/bytesPerRead
+	case method.decodeResponseBytes == nil:
+		flow.Class, cost = classSmallPut, seekCostBytes+int64(h.payloadBytes)
+	default:
+		responseBytes := min(method.decodeResponseBytes(call.request.message), MaxPayloadBytes)
+		if cost = seekCostBytes + int64(responseBytes); responseBytes >= largeTransferBytes {
+			if flow.Class = classLargeGet; c.server.admission.IsShared() {
+				flow.Class, call.awaitsDelivery = classAwaitedGet, true
+			}
 		}
-		for call := a.takeQueuedCallLocked(); call != nil; call = a.takeQueuedCallLocked() {
-			a.startCall(call)
-		}
-		isMonitoring = a.mu.queuedCount > 0
-		a.mu.isMonitoring = isMonitoring
-		a.mu.Unlock()
+	}
+	call.hasTicket = true
+	if c.server.admission.Submit(&call.ticket, flow, cost, call) {
+		c.server.workers.dispatch(call)
+	} else {
+		c.server.queuedCallCount.Add(1)
 	}
 }
 
-// GetAdmissionCounts returns how many calls wait for admission, and how many have been refused.
-func (s *Server) GetAdmissionCounts() (queuedCount int, refusedCount uint64) {
-	s.admission.mu.Lock()
-	defer s.admission.mu.Unlock()
-	return s.admission.mu.queuedCount, s.admission.mu.refusedCount
+// Start implements fairqueue.Starter.
+func (call *serverCall) Start() {
+	call.connection.server.queuedCallCount.Add(-1)
+	call.connection.server.workers.dispatch(call)
+}
+
+// checkAdmission returns Overloaded if the call has waited for too long.
+func (call *serverCall) checkAdmission() error {
+	call.request.waitTime = call.ticket.WaitTime
+	if call.ticket.HasExpired {
+		return call.connection.server.refuseCall("%s has waited for %s", call.handler.name, maxAdmissionWait)
+	}
+	if err := call.ctx.Err(); err != nil && call.isLimited {
+		return fserr.New(fserr.Overloaded, "%s ended before its admission: %v", call.handler.name, err)
+	}
+	return nil
+}
+
+// finishAdmission ends the call's turn. response may be nil.
+func (call *serverCall) finishAdmission(response Message) {
+	if !call.hasTicket {
+		return
+	}
+	var extraCost int64
+	if response != nil && call.ticket.WaitTime > 0 && call.handler.lane != laneBulk {
+		extraCost = int64(response.SizeVT()) / bytesPerRead
+	}
+	call.hasTicket = false
+	call.connection.server.admission.Finish(&call.ticket, extraCost)
+}
+
+// waitForDelivery returns once the client's machine has acknowledged all that is written, or after a second.
+func (c *serverConnection) waitForDelivery(ctx context.Context) {
+	end, deadline := c.socket.writtenBytes.Load(), time.Now().Add(time.Second)
+	for intervals := backoff.New(200*time.Microsecond, 4*time.Millisecond); time.Now().Before(deadline); {
+		if info := c.readTCPInfo(); info == nil || info.Bytes_acked >= end || !ctxtime.Sleep(ctx, intervals.Next()) {
+			return
+		}
+	}
+}
+
+// GetAdmissionStatistics describes the limited calls, and counts those that were refused.
+func (s *Server) GetAdmissionStatistics() (_ fairqueue.Statistics, refusedCount uint64) {
+	return s.admission.GetStatistics(), s.refusedCallCount.Load()
 }
 
 // GetLimitedCallCount returns the number of calls that have been submitted to the admission limit.
-func (s *Server) GetLimitedCallCount() uint64 {
-	s.admission.mu.Lock()
-	defer s.admission.mu.Unlock()
-	return s.admission.mu.submittedCount
-}
+func (s *Server) GetLimitedCallCount() uint64 { return s.admission.GetStatistics().SubmittedCount }

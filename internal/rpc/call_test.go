@@ -133,7 +133,7 @@ func TestCallToStalledServerHonoursContextAndBoundsQueue(t *testing.T) {
 		}
 	}()
 	address, payload := listener.Addr().String(), make([]byte, 4<<20)
-	connection, err := f.client.Pool.acquireConnection(t.Context(), address, &bulkEchoMethod.descriptor)
+	connection, err := f.client.Pool.acquireConnection(t.Context(), address, &bulkEchoMethod.descriptor, transfer{})
 	require.NoError(t, err)
 	connection.release()
 	for range 10 {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 )
 
 // clientConnection matches responses to the calls in flight on one connection.
@@ -18,6 +20,9 @@ type clientConnection struct {
 
 	// userCount is the number of callers that have acquired the connection.
 	userCount atomic.Int32
+	// largeTransferCount counts the large transfers, all of largeTransferUser, which the pool's mutex guards.
+	largeTransferCount atomic.Int32
+	largeTransferUser  fairqueue.User
 	// unusedTime grows with each sweep, until a caller acquires the connection.
 	// The pool's mutex guards it.
 	unusedTime time.Duration
@@ -26,7 +31,7 @@ type clientConnection struct {
 
 	mu struct {
 		sync.Mutex
-		lastCallID uint64
+		lastCallID uint32
 		// calls has a channel of capacity 1 per call. Whoever deletes an
 		// entry may send to it or close it.
 		calls map[uint64]chan frame
@@ -78,8 +83,8 @@ func (c *clientConnection) call(ctx context.Context, h header, request Message, 
 		c.mu.Unlock()
 		return frame{}, err
 	}
-	c.mu.lastCallID++
-	h.callID = c.mu.lastCallID
+	c.mu.lastCallID = max(c.mu.lastCallID+1, 1) // A ping cancels call 0.
+	h.callID |= uint64(c.mu.lastCallID)
 	c.mu.calls[h.callID] = replies
 	c.mu.Unlock()
 

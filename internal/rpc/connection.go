@@ -139,6 +139,8 @@ type frame struct {
 	header
 	message []byte
 	payload []byte
+	// waitTime is how long a request has waited for admission.
+	waitTime time.Duration
 }
 
 func (f *frame) release() {

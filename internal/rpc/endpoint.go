@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
@@ -41,6 +42,8 @@ type Endpoint struct {
 	MetaAddresses watch.Value[[]string]
 	// AllMetaAddresses holds those of all metadata nodes, which are the proxies and targets of tunnels.
 	AllMetaAddresses watch.Value[[]string]
+	// Weights holds those of the latest cluster map.
+	Weights atomic.Pointer[fairqueue.Weights]
 	// Incarnation holds that of the latest cluster map.
 	Incarnation watch.Value[Incarnation]
 	// StoredIncarnation is the record beside the credentials at the start of the process.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"syscall"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 )
 
@@ -38,11 +39,16 @@ type header struct {
 	payloadBytes uint32
 	// timeoutMilliseconds is the time left to a request's deadline, or 0 for none.
 	timeoutMilliseconds uint32
-	callID              uint64
-	clock               int64
+	// callID has a counter in its low half, and the user of a limited call in its high half.
+	callID uint64
+	clock  int64
 	// clusterTag is that of a request's sender, or 0 if the request is valid in any cluster.
 	clusterTag uint64
 }
+
+const callIDUserShift = 32
+
+func (h *header) getUser() fairqueue.User { return fairqueue.User(h.callID >> callIDUserShift) }
 
 func (h *header) encode(buffer []byte) {
 	binary.LittleEndian.PutUint16(buffer[0:], uint16(h.kind))

@@ -44,10 +44,14 @@ func (p *Pool) TakeLinkStatistics(address string) (sum LinkStatistics) {
 }
 
 // readTCPInfo returns nil unless the connection is open.
-func (c *clientConnection) readTCPInfo() (info *unix.TCPInfo) {
+func (c *clientConnection) readTCPInfo() *unix.TCPInfo {
 	if !c.isEstablished() {
 		return nil
 	}
+	return c.connection.readTCPInfo()
+}
+
+func (c *connection) readTCPInfo() (info *unix.TCPInfo) {
 	var optionErr error
 	err := c.socket.raw.Control(func(descriptor uintptr) {
 		info, optionErr = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
@@ -43,6 +44,10 @@ type descriptor struct {
 	isUntagged bool
 	// isLimited is set by WithAdmissionLimit.
 	isLimited bool
+	work      Work
+	// These are set by WithResponseBytes.
+	getResponseBytes    func(request Message) int
+	decodeResponseBytes func(request []byte) int
 	// isDirect is set by WithoutTunnel.
 	isDirect bool
 }
@@ -136,6 +141,32 @@ func (m *Method[Request, Response]) WithAdmissionLimit() *Method[Request, Respon
 	return m
 }
 
+// WithWork sets the kind of a limited method. The default is WorkRead.
+func (m *Method[Request, Response]) WithWork(work Work) *Method[Request, Response] {
+	m.work = work
+	return m
+}
+
+// IsLimited reports whether WithAdmissionLimit was called.
+func (m *Method[Request, Response]) IsLimited() bool { return m.isLimited }
+
+// WithAdmissionLimit is like Method.WithAdmissionLimit. The calls of storage nodes do not wait.
+func (m *BulkMethod[Request, Response]) WithAdmissionLimit() *BulkMethod[Request, Response] {
+	m.isLimited = true
+	return m
+}
+
+// WithResponseBytes gives a limited method the function that predicts the payload of a response.
+func (m *BulkMethod[Request, Response]) WithResponseBytes(predict func(*Request) int) *BulkMethod[Request, Response] {
+	m.getResponseBytes = func(request Message) int { return predict(any(request).(*Request)) }
+	m.decodeResponseBytes = func(encoded []byte) int {
+		request := new(Request)
+		_ = any(request).(Message).UnmarshalVT(encoded) // The handler's decoding reports an error.
+		return predict(request)
+	}
+	return m
+}
+
 // Call is like Method.Call. It does not reference payload after it returns,
 // and the caller owns the returned bufpool buffer.
 func (m *BulkMethod[Request, Response]) Call(
@@ -170,7 +201,7 @@ func NewOneWayMethod[Request any, _ messagePointer[Request]](
 // for space in the send queue. With a ctx that has ended, it succeeds if it need
 // not wait.
 func (m *OneWayMethod[Request]) Send(ctx context.Context, pool *Pool, address string, request *Request) error {
-	connection, err := pool.waitForConnection(ctx, address, &m.descriptor)
+	connection, err := pool.waitForConnection(ctx, address, &m.descriptor, transfer{})
 	if err == nil {
 		err = connection.writeFrame(ctx, m.makeHeader(frameOneWay, pool), any(request).(Message), nil)
 		connection.release()
@@ -191,11 +222,18 @@ func (m *OneWayMethod[Request]) Handle(server *Server, handler func(context.Cont
 func callMethod[Response any](
 	ctx context.Context, pool *Pool, address string, method *descriptor, request Message, payload []byte,
 ) (*Response, []byte, error) {
-	connection, err := pool.acquireConnection(ctx, address, method)
+	h, user := method.makeHeader(frameRequest, pool), fairqueue.NoUser
+	if method.isLimited {
+		user = pool.GetUser(ctx)
+		h.callID = uint64(user) << callIDUserShift
+	}
+	t := method.describeTransfer(user, request, payload)
+	connection, err := pool.acquireConnection(ctx, address, method, t)
 	if err != nil {
 		return nil, nil, describeFailure(err, method, address)
 	}
-	reply, err := connection.call(ctx, method.makeHeader(frameRequest, pool), request, payload)
+	reply, err := connection.call(ctx, h, request, payload)
+	connection.endTransfer(t)
 	connection.release()
 	if err != nil {
 		return nil, nil, describeFailure(err, method, address)
@@ -239,7 +277,9 @@ func registerHandler[Request, Response any](
 		typedResponse, payload, err := handle(ctx, typedRequest, received.payload)
 		response := any(typedResponse).(Message)
 		if observe := server.observer.Load(); observe != nil {
-			(*observe)(caller.Principal, request, len(received.payload)+len(payload))
+			(*observe)(ObservedCall{
+				caller.Principal, received.getUser(), request, len(received.payload) + len(payload), received.waitTime,
+			})
 		}
 		server.auditCall(caller, method, request, response, err)
 		if caller.Scope != nil && err == nil {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -33,6 +34,7 @@ type Pool struct {
 	// proxyByTarget maps the address of each node that is reached through a tunnel to that of the proxy.
 	// pathChecks has each pathCheck that is running.
 	proxyByTarget, pathChecks sync.Map
+	defaultUser               atomic.Uint32
 
 	mu struct {
 		sync.Mutex
@@ -45,6 +47,8 @@ type route struct {
 	lane    lane
 	// proxyAddress is empty unless the connections are tunnels.
 	proxyAddress string
+	// side is zero except for a side route.
+	side transfer
 }
 
 func newPool(endpoint *Endpoint) *Pool {
@@ -65,21 +69,25 @@ func (p *Pool) IsClosed() bool {
 	return p.ctx.Err() != nil
 }
 
-// acquireConnection returns an established connection, which the caller releases.
-func (p *Pool) acquireConnection(ctx context.Context, address string, method *descriptor) (*clientConnection, error) {
+// acquireConnection returns an established connection, for which the caller calls release and endTransfer.
+func (p *Pool) acquireConnection(
+	ctx context.Context, address string, method *descriptor, t transfer,
+) (*clientConnection, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return p.waitForConnection(ctx, address, method)
+	return p.waitForConnection(ctx, address, method, t)
 }
 
 // waitForConnection is acquireConnection, but ctx matters only if it must wait.
-func (p *Pool) waitForConnection(ctx context.Context, address string, method *descriptor) (*clientConnection, error) {
+func (p *Pool) waitForConnection(
+	ctx context.Context, address string, method *descriptor, t transfer,
+) (*clientConnection, error) {
 	route := p.getRoute(address, method.lane)
 	if method.isDirect {
 		route.proxyAddress = ""
 	}
-	connection := p.chooseConnection(route)
+	connection := p.chooseSeparateConnection(route, t)
 	err := connection.waitUntilDialed(ctx)
 	if err == nil && p.endpoint.IsRevoked(connection.peer) {
 		// Unavailable, not Denied: the caller should go on to another node.
@@ -91,6 +99,7 @@ func (p *Pool) waitForConnection(ctx context.Context, address string, method *de
 			address, connection.peer.Role, method.name, method.servers)
 	}
 	if err != nil {
+		connection.endTransfer(t)
 		connection.release()
 		return nil, err
 	}
@@ -101,8 +110,10 @@ func (p *Pool) waitForConnection(ctx context.Context, address string, method *de
 // one connection at a time, and no call waits for it if another is established,
 // because a server that is slow with handshakes must not be sent more of them.
 func (p *Pool) chooseConnection(route route) *clientConnection {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	return p.chooseSeparateConnection(route, transfer{})
+}
+
+func (p *Pool) chooseConnectionLocked(route route) *clientConnection {
 	connections := p.mu.connections[route]
 	if len(connections) == 0 {
 		connections = p.addConnectionLocked(route)

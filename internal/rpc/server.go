@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
@@ -36,10 +37,13 @@ type Server struct {
 	cancel context.CancelFunc
 
 	workers         workerPool
-	admission       admission
+	admission       *fairqueue.Window
 	connectionLimit *connectionLimit
 	tunnelSlots     *semaphore.Weighted
 	startTime       time.Time
+
+	queuedCallCount  atomic.Int64
+	refusedCallCount atomic.Uint64
 
 	// closeMutex orders the start of a connection against Close.
 	closeMutex  sync.Mutex
@@ -56,10 +60,10 @@ func newServer(endpoint *Endpoint) *Server {
 		endpoint:        endpoint,
 		bulkBudget:      semaphore.NewWeighted(serverBulkBudgetBytes),
 		slowBodyBudget:  semaphore.NewWeighted(slowBodyBudgetBytes),
+		admission:       newAdmissionWindow(endpoint),
 		connectionLimit: newConnectionLimit(),
 		startTime:       time.Now(),
 	}
-	server.admission.startCall, server.admission.getCPUTime = server.workers.dispatch, GetProcessCPUTime
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	if endpoint.Identity.Role == pki.RoleMeta {
 		server.tunnelSlots = semaphore.NewWeighted(int64(server.connectionLimit.maxCount / connectionsPerTunnel))
@@ -74,9 +78,18 @@ func (s *Server) register(h *handler) {
 	}
 }
 
-// Observer sees each request after its handler has returned, with the payload
-// bytes of both directions. Calls are concurrent.
-type Observer func(caller pki.Principal, request Message, payloadBytes int)
+// ObservedCall is a request whose handler has returned.
+type ObservedCall struct {
+	Caller  pki.Principal
+	User    fairqueue.User
+	Request Message
+	// PayloadBytes is the sum of both directions. WaitTime is that for admission.
+	PayloadBytes int
+	WaitTime     time.Duration
+}
+
+// Observer sees each such request. Calls are concurrent.
+type Observer func(ObservedCall)
 
 // SetObserver installs the server's only observer, or removes it if it is nil.
 func (s *Server) SetObserver(observer *Observer) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
@@ -37,8 +38,6 @@ type serverConnection struct {
 	ctx, callCtx context.Context
 	budget       *semaphore.Weighted
 	running      sync.WaitGroup
-	// queuedCalls wait for admission, whose mutex guards them.
-	queuedCalls []*serverCall
 	// lastCallTime is when the latest call or else the connection arrived, since the server's start.
 	lastCallTime atomic.Int64
 
@@ -169,9 +168,10 @@ func (c *serverConnection) admitCall(h header) error {
 	if callCount := c.callCount.Load(); refusal == nil && callCount >= maxCallsInFlight {
 		refusal = fserr.New(fserr.Overloaded, "%d calls are in flight on this connection", callCount)
 	}
-	isLimited := refusal == nil && handler.isLimited && c.peer.Role&pki.RoleMeta == 0
+	isLimited := refusal == nil && handler.isLimited && c.peer.Role&pki.RoleMeta == 0 &&
+		(handler.lane != laneBulk || c.peer.Role != pki.RoleStorage)
 	if isLimited {
-		refusal = c.server.admission.checkCapacity(c)
+		refusal = c.checkCapacity(h)
 	}
 	if refusal != nil {
 		c.auditRefusal(h, refusal)
@@ -186,7 +186,11 @@ func (c *serverConnection) admitCall(h header) error {
 		return err
 	}
 	call := &serverCall{connection: c, handler: handler, isLimited: isLimited}
+	if err := call.admitLargePayload(h); err != nil {
+		return err
+	}
 	if err := call.readRequest(h); err != nil {
+		call.finishAdmission(nil)
 		return err
 	}
 	if h.timeoutMilliseconds == 0 {
@@ -200,11 +204,7 @@ func (c *serverConnection) admitCall(h header) error {
 	c.running.Add(1)
 	c.callCount.Add(1)
 	c.recordCallTime()
-	if isLimited {
-		c.server.admission.submitCall(call)
-	} else {
-		c.server.workers.dispatch(call)
-	}
+	call.submitCall()
 	return nil
 }
 
@@ -232,19 +232,23 @@ type serverCall struct {
 	cancel     context.CancelFunc
 	// payloadBudget holds the request's payload, if it has one.
 	payloadBudget *semaphore.Weighted
-	// A limited call counts against the admission limit, in the generation in which it started.
-	isLimited  bool
-	generation uint64
+	// A limited call has a ticket from its submission until finishAdmission.
+	isLimited, hasTicket bool
+	ticket               fairqueue.Ticket
+	// awaitsDelivery is set if that follows the delivery of the response.
+	awaitsDelivery bool
 }
 
-func (call *serverCall) runHandler() (Message, []byte, error) {
-	if call.isLimited {
-		defer call.connection.server.admission.finishCall(call)
-		if err := call.ctx.Err(); err != nil {
-			return nil, nil, fserr.New(fserr.Overloaded, "%s ended before its admission: %v", call.handler.name, err)
-		}
+func (call *serverCall) runHandler() (response Message, payload []byte, err error) {
+	if err = call.checkAdmission(); err == nil {
+		response, payload, err = call.handler.serve(call.ctx, &call.connection.caller, &call.request)
 	}
-	return call.handler.serve(call.ctx, &call.connection.caller, &call.request)
+	if err != nil {
+		call.finishAdmission(nil)
+	} else if !call.awaitsDelivery {
+		call.finishAdmission(response)
+	}
+	return response, payload, err
 }
 
 func (call *serverCall) run() {
@@ -264,6 +268,10 @@ func (call *serverCall) run() {
 		}
 	}
 	bufpool.Put(payload)
+	if call.hasTicket {
+		c.waitForDelivery(call.ctx)
+		call.finishAdmission(nil)
+	}
 	if err != nil {
 		// This fails only if the caller has cancelled or the connection is lost.
 		_ = c.writeError(call.ctx, h.callID, err)

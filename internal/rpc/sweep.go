@@ -37,7 +37,7 @@ func (p *Pool) sweepConnections() {
 	for route, connections := range p.mu.connections {
 		first := connections[0]
 		p.deleteConnectionsLocked(route, func(c *clientConnection) bool {
-			return p.sweepConnectionLocked(c, c == first && route.proxyAddress == "")
+			return p.sweepConnectionLocked(c, c == first && route.proxyAddress == "" && route.side == transfer{})
 		})
 	}
 }

@@ -3,28 +3,33 @@ package memorybudget
 import (
 	"context"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 )
 
-// Semaphore is a weighted semaphore whose size can change.
+// Requests of up to smallBytes may exceed a semaphore by 1/reserveDivisor of its initial size, and by maxReserveBytes.
+const (
+	smallBytes      = 128 << 10
+	reserveDivisor  = 32
+	maxReserveBytes = 4 << 20
+)
+
+// Semaphore is a semaphore of bytes whose size can change, and whose waiters take turns by user.
 type Semaphore struct {
-	*semaphore.Weighted
-	// The semaphore itself holds maxBytes - sizeBytes.
-	maxBytes, sizeBytes int64
+	*fairqueue.Semaphore
+	maxBytes int64
 }
 
 // NewSemaphore returns a semaphore whose initial and largest size is maxBytes.
 func NewSemaphore(maxBytes int64) *Semaphore {
-	return &Semaphore{Weighted: semaphore.NewWeighted(maxBytes), maxBytes: maxBytes, sizeBytes: maxBytes}
+	return &Semaphore{maxBytes: maxBytes, Semaphore: fairqueue.NewSemaphore(fairqueue.SemaphoreOptions{
+		Size: maxBytes, SmallCost: smallBytes, ReserveCost: min(maxBytes/reserveDivisor, maxReserveBytes),
+	})}
 }
 
-// SetSize waits until at most sizeBytes are acquired, and makes that the size. It has no
-// effect if ctx ends first. Calls of SetSize must not be concurrent.
+// SetSize makes sizeBytes the size. It then waits until at most that is acquired, or ctx ends.
 func (s *Semaphore) SetSize(ctx context.Context, sizeBytes int64) {
-	if sizeBytes = min(sizeBytes, s.maxBytes); sizeBytes >= s.sizeBytes {
-		s.Release(sizeBytes - s.sizeBytes)
-	} else if s.Acquire(ctx, s.sizeBytes-sizeBytes) != nil {
-		return
+	sizeBytes = min(sizeBytes, s.maxBytes)
+	if s.Semaphore.SetSize(sizeBytes); s.GetUsedCost() > sizeBytes {
+		_ = s.Acquire(ctx, 0) // The size applies even if ctx ends.
 	}
-	s.sizeBytes = sizeBytes
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
@@ -66,7 +67,8 @@ func (s *sampler) setRunning(sample *counterTables, isRunning bool) {
 	}
 }
 
-func (s *sampler) countCall(caller pki.Principal, request rpc.Message, payloadBytes int) {
+func (s *sampler) countCall(call rpc.ObservedCall) {
+	caller, request, payloadBytes := call.Caller, call.Request, call.PayloadBytes
 	if caller.Role&(pki.RoleClient|pki.RoleAdmin) == 0 {
 		return
 	}
@@ -74,7 +76,9 @@ func (s *sampler) countCall(caller pki.Principal, request rpc.Message, payloadBy
 	defer s.mutex.Unlock()
 	for sample := range s.samples {
 		sample.clients.add([]byte(caller.Name), 1, uint64(payloadBytes))
-		if user := getUser(request); user != nil {
+		if call.User != fairqueue.NoUser {
+			sample.users.add(binary.BigEndian.AppendUint32(nil, call.User.GetUID()), 1, uint64(payloadBytes))
+		} else if user := getUser(request); user != nil {
 			sample.users.add(binary.BigEndian.AppendUint32(nil, user.Uid), 1, 0)
 		}
 		if directory := getDirectory(request); directory != 0 {

@@ -24,6 +24,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 )
 
@@ -195,8 +196,8 @@ func (c *Cache) Insert(hash block.Hash, data []byte) {
 }
 
 // coverLocked visits, in order, fragments that together cover part. It starts
-// a fetch for each gap.
-func (c *Cache) coverLocked(part block.Range, visit func(*fragment)) {
+// a fetch of user for each gap.
+func (c *Cache) coverLocked(user fairqueue.User, part block.Range, visit func(*fragment)) {
 	if part.BlockLength <= wholeFetchBytes {
 		part.Offset, part.Length = 0, part.BlockLength
 	}
@@ -214,7 +215,7 @@ func (c *Cache) coverLocked(part block.Range, visit func(*fragment)) {
 				gap.Length = min(gap.Length, fragments[index].Offset-position)
 			}
 			missing := newFragment(gap)
-			if !c.startFetchLocked(missing) {
+			if !c.startFetchLocked(user, missing) {
 				visit(missing)
 				return
 			}
@@ -232,28 +233,28 @@ func (c *Cache) coverLocked(part block.Range, visit func(*fragment)) {
 
 // startFetchLocked loads missing in the background. If the cache is closed, it
 // fails the fragment and returns false.
-func (c *Cache) startFetchLocked(missing *fragment) bool {
+func (c *Cache) startFetchLocked(user fairqueue.User, missing *fragment) bool {
 	if missing.err = c.ctx.Err(); missing.err != nil {
 		close(missing.loaded)
 		return false
 	}
 	c.mu.pendingBytes += int64(missing.Length)
-	c.fetches.Go(func() { c.fetchFragment(missing) })
+	c.fetches.Go(func() { c.fetchFragment(fairqueue.WithUser(c.ctx, user), missing) })
 	return true
 }
 
-func (c *Cache) fetchFragment(missing *fragment) {
+func (c *Cache) fetchFragment(ctx context.Context, missing *fragment) {
 	length := int64(missing.Length)
 	endPending := sync.OnceFunc(func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.mu.pendingBytes -= length
 	})
-	if missing.err = c.fetchLimiter.Acquire(c.ctx, length); missing.err == nil {
+	if missing.err = c.fetchLimiter.Acquire(ctx, length); missing.err == nil {
 		releaseLimiter := sync.OnceFunc(func() { c.fetchLimiter.Release(length) })
 		// A fetch that waits for unavailable nodes transfers nothing, and must not
 		// delay the reads and the read-ahead of other blocks.
-		ctx := block.WithStallObserver(c.ctx, func() {
+		ctx := block.WithStallObserver(ctx, func() {
 			releaseLimiter()
 			endPending()
 			c.mu.Lock()
@@ -265,7 +266,7 @@ func (c *Cache) fetchFragment(missing *fragment) {
 		c.missBytes.Add(float64(len(missing.data)))
 	}
 	if errors.Is(missing.err, block.ErrHot) {
-		missing.data, missing.err = c.copyFromWholeBlock(missing.Range)
+		missing.data, missing.err = c.copyFromWholeBlock(ctx, missing.Range)
 	}
 	endPending()
 	c.mu.Lock()

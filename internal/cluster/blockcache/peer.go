@@ -9,6 +9,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
@@ -75,17 +76,17 @@ func (c *Cache) getPromotionBytes(part block.Range) int {
 // copyFromWholeBlock returns part in a bufpool buffer. It replaces the fragments
 // of the block with one fetch of the whole, which peers can serve and which this
 // cache can serve to them. The old fragments stay valid for their readers.
-func (c *Cache) copyFromWholeBlock(part block.Range) ([]byte, error) {
+func (c *Cache) copyFromWholeBlock(ctx context.Context, part block.Range) ([]byte, error) {
 	whole := part.GetWhole()
 	c.mu.Lock()
 	if fragments := c.mu.blocks[whole.Hash]; len(fragments) > 0 && fragments[0].Range != whole {
 		delete(c.mu.blocks, whole.Hash)
 	}
 	var found *fragment
-	c.coverLocked(whole, func(covering *fragment) { found = covering })
+	c.coverLocked(fairqueue.GetUser(ctx), whole, func(covering *fragment) { found = covering })
 	found.referenceCount.Add(1)
 	c.mu.Unlock()
-	return found.copyAndRelease(c.ctx, part)
+	return found.copyAndRelease(ctx, part)
 }
 
 // copyAndRelease returns part of a whole block in a bufpool buffer.

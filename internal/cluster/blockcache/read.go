@@ -5,6 +5,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 )
 
@@ -37,13 +38,13 @@ type transfer struct {
 
 // Read fills the destinations of requests. It fetches all misses in parallel.
 func (c *Cache) Read(ctx context.Context, requests ...Request) error {
-	return c.runTransfers(ctx, c.planTransfers(requests))
+	return c.runTransfers(ctx, c.planTransfers(fairqueue.GetUser(ctx), requests))
 }
 
 // Borrow returns the bytes of request. It uses Destination only if they are not
 // contiguous in the cache.
 func (c *Cache) Borrow(ctx context.Context, request Request) (BorrowedBytes, error) {
-	transfers := c.planTransfers([]Request{request})
+	transfers := c.planTransfers(fairqueue.GetUser(ctx), []Request{request})
 	owner := transfers[0].from
 	if len(transfers) > 1 || owner.waitUntilLoaded(ctx) != nil {
 		return BorrowedBytes{Data: request.Destination}, c.runTransfers(ctx, transfers)
@@ -52,12 +53,12 @@ func (c *Cache) Borrow(ctx context.Context, request Request) (BorrowedBytes, err
 	return BorrowedBytes{Data: owner.data[request.Offset-owner.Offset:][:request.Length], owner: owner}, nil
 }
 
-func (c *Cache) planTransfers(requests []Request) []transfer {
+func (c *Cache) planTransfers(user fairqueue.User, requests []Request) []transfer {
 	transfers := make([]transfer, 0, len(requests))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for index := range requests {
-		c.coverLocked(requests[index].Range, func(covering *fragment) {
+		c.coverLocked(user, requests[index].Range, func(covering *fragment) {
 			covering.referenceCount.Add(1)
 			c.advanceStreamLocked(covering, requests[index].End())
 			transfers = append(transfers, transfer{covering, &requests[index]})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 )
 
 const (
@@ -23,7 +24,11 @@ type Stream struct {
 	unread      []*fragment
 	lastUseTime time.Time
 	isExpired   atomic.Bool
+	user        atomic.Uint32
 }
+
+// SetUser names the user of the later prefetches.
+func (s *Stream) SetUser(user fairqueue.User) { s.user.Store(uint32(user)) }
 
 // IsExpired reports whether s has lost unread fragments by being idle. Its reader should
 // continue with a new stream and a smaller window. It needs no lock.
@@ -47,7 +52,9 @@ func (c *Cache) Prefetch(stream *Stream, part block.Range) bool {
 	if c.mu.pendingBytes >= min(maxFetchingBytes*3/4, capacityBytes/8*3) || c.mu.unreadBytes >= capacityBytes/4*3 {
 		return false
 	}
-	c.coverLocked(part, func(covering *fragment) { c.protectLocked(covering, stream) })
+	c.coverLocked(fairqueue.User(stream.user.Load()), part, func(covering *fragment) {
+		c.protectLocked(covering, stream)
+	})
 	return true
 }
 

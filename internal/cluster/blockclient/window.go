@@ -2,9 +2,10 @@ package blockclient
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 )
 
 const (
@@ -31,41 +32,22 @@ const (
 // the end. It also limits hedges of transfers that are progressing. Such a hedge helps if the node's link is slow, and
 // wastes the client's if that is, and only a trial shows which.
 type transferWindow struct {
-	mu sync.Mutex
-	// len(waiters) > 0 implies runningCount >= size.
-	size, runningCount int
-	waiters            []chan struct{}
+	// slots admits the operations, whose users take turns.
+	slots *fairqueue.Semaphore
+
+	mu   sync.Mutex
+	size int64
 	// A trial costs slowOperationsPerTrial of trialCredit.
 	trialCredit int
 	// wasSlow describes the transfer that finished last.
 	wasSlow bool
 }
 
-func newTransferWindow() *transferWindow {
-	return &transferWindow{size: initialWindowSize, trialCredit: maxTrialCredit}
-}
-
-// acquireSlot admits operations in the order of their arrival.
-func (w *transferWindow) acquireSlot(ctx context.Context) error {
-	admitted := make(chan struct{})
-	w.mu.Lock()
-	w.waiters = append(w.waiters, admitted)
-	w.admitWaitersLocked()
-	w.mu.Unlock()
-	select {
-	case <-admitted:
-		return nil
-	case <-ctx.Done():
+func newTransferWindow(getWeights func() *fairqueue.Weights) *transferWindow {
+	return &transferWindow{
+		slots: fairqueue.NewSemaphore(fairqueue.SemaphoreOptions{Size: initialWindowSize, GetWeights: getWeights}),
+		size:  initialWindowSize, trialCredit: maxTrialCredit,
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if index := slices.Index(w.waiters, admitted); index >= 0 {
-		w.waiters = slices.Delete(w.waiters, index, index+1)
-	} else {
-		w.runningCount--
-		w.admitWaitersLocked()
-	}
-	return ctx.Err()
 }
 
 // releaseSlot shrinks the window if the link has delayed the operation, and otherwise enlarges it.
@@ -73,19 +55,12 @@ func (w *transferWindow) releaseSlot(isSlow bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if isSlow {
-		w.size = max(min(w.size, w.runningCount)*3/4, minWindowSize)
+		w.size = max(min(w.size, w.slots.GetUsedCost())*3/4, minWindowSize)
 	} else {
 		w.size = min(w.size+1, maxWindowSize)
 	}
-	w.runningCount--
-	w.admitWaitersLocked()
-}
-
-func (w *transferWindow) admitWaitersLocked() {
-	for ; len(w.waiters) > 0 && w.runningCount < w.size; w.waiters = w.waiters[1:] {
-		w.runningCount++
-		close(w.waiters[0])
-	}
+	w.slots.SetSize(w.size)
+	w.slots.Release(1)
 }
 
 // recordTransfer notes a success that shows the link's speed.
@@ -146,7 +121,7 @@ func (q *quorum) getLastProgressTime() (last time.Time) {
 
 func (q *quorum) enterWindow(ctx context.Context) (err error) {
 	if q.window != nil && q.byteCount >= minWindowedBytes {
-		err = q.window.acquireSlot(ctx)
+		err = q.window.slots.Acquire(ctx, 1)
 		q.hasSlot = err == nil
 	}
 	return err

@@ -88,7 +88,9 @@ type call[Request, Response any] struct {
 	request  *Request
 	wait     time.Duration
 	start    time.Time
-	deadline ctxtime.Deadline
+	deadline atomic.Pointer[ctxtime.Deadline]
+	// firstDeadline spares the first value of deadline an allocation.
+	firstDeadline ctxtime.Deadline
 	// allowsFollower means that an answer does not identify the leader.
 	allowsFollower bool
 
@@ -98,10 +100,16 @@ type call[Request, Response any] struct {
 func newCall[Request, Response any](
 	router *Router, group ids.GroupID, method *rpc.Method[Request, Response], request *Request, wait time.Duration,
 ) *call[Request, Response] {
-	return &call[Request, Response]{
-		router: router, group: group, method: method, request: request,
-		wait: wait, start: time.Now(), deadline: ctxtime.NewDeadline(router.options.Timeout + wait),
+	c := &call[Request, Response]{
+		router: router, group: group, method: method, request: request, wait: wait, start: time.Now(),
+		firstDeadline: ctxtime.NewDeadline(router.options.Timeout + wait),
 	}
+	c.deadline.Store(&c.firstDeadline)
+	return c
+}
+
+func (c *call[Request, Response]) restartTimeout() {
+	c.deadline.Store(new(ctxtime.NewDeadline(c.router.options.Timeout + c.wait)))
 }
 
 type result[Response any] struct {
@@ -133,14 +141,17 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 				return attempted
 			}
 			lastErr, s.previous, s.previousEnd = attempted.err, address, time.Now()
+			if rpc.IsAdmissionRefusal(attempted.err) {
+				c.restartTimeout() // The node is alive, and overload fails no call.
+			}
 			if fserr.Is(attempted.err, fserr.Overloaded) {
-				c.router.getNode(address).waitForRetryToken(ctx, c.deadline.GetTime())
+				c.router.getNode(address).waitForRetryToken(ctx, c.deadline.Load().GetTime())
 			}
 		}
 		if err := c.waitBeforeRetry(ctx, &s, retryIndex, address == ""); err != nil {
 			return result[Response]{err: errors.Join(c.describeFailure(lastErr), err)}
 		}
-		if c.deadline.HasPassed() || c.router.options.Pool.IsClosed() {
+		if c.deadline.Load().HasPassed() || c.router.options.Pool.IsClosed() {
 			return result[Response]{err: c.describeFailure(lastErr)}
 		}
 		address = c.chooseNextAddress(&s, retryIndex, attempted.err)
@@ -158,7 +169,7 @@ func (c *call[Request, Response]) attempt(ctx context.Context, address string, p
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	hedged := make(chan result[Response], 1)
-	timer := time.AfterFunc(min(c.wait+delay, time.Until(c.deadline.GetTime())), func() {
+	timer := time.AfterFunc(min(c.wait+delay, time.Until(c.deadline.Load().GetTime())), func() {
 		hedged <- c.retry(ctx, append(slices.Clip(pending), address))
 		cancel()
 	})
@@ -223,14 +234,14 @@ func (c *call[Request, Response]) waitBeforeRetry(
 	for _, address := range s.pending {
 		overloadDelay = max(overloadDelay, c.router.getOverloadDelay(address))
 		if remaining := c.router.getRemainingAnswerTime(address); remaining > 0 {
-			ctxtime.Sleep(ctx, min(max(remaining, overloadDelay), time.Until(c.deadline.GetTime())))
+			ctxtime.Sleep(ctx, min(max(remaining, overloadDelay), time.Until(c.deadline.Load().GetTime())))
 			return ctx.Err()
 		}
 	}
 	if overloadDelay > 0 {
-		ctxtime.Sleep(ctx, min(overloadDelay, time.Until(c.deadline.GetTime())))
+		ctxtime.Sleep(ctx, min(overloadDelay, time.Until(c.deadline.Load().GetTime())))
 	}
-	hasTurn := wasSkipped && len(s.pending) > 0 && c.router.waitForProbeTurn(ctx, s, c.deadline.GetTime())
+	hasTurn := wasSkipped && len(s.pending) > 0 && c.router.waitForProbeTurn(ctx, s, c.deadline.Load().GetTime())
 	if hasTurn && overloadDelay == 0 {
 		c.router.refreshReplicas()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 )
 
 const (
@@ -40,6 +41,7 @@ func (w *Writer) writeRange(ctx context.Context, data []byte, offset int64, kind
 	if len(data) == 0 {
 		return w.getError()
 	}
+	ctx = w.recordUser(ctx)
 	for len(data) > 0 {
 		length := min(int64(len(data)), getChunkStart(offset)+chunkSize-offset)
 		if err := w.writeWithinChunk(ctx, data[:length], offset, kind); err != nil {
@@ -48,6 +50,16 @@ func (w *Writer) writeRange(ctx context.Context, data []byte, offset int64, kind
 		data, offset = data[length:], offset+length
 	}
 	return nil
+}
+
+// recordUser makes the user of ctx that of the later uploads. If ctx has none, as for the writeback of a mapping, the
+// result has the previous one.
+func (w *Writer) recordUser(ctx context.Context) context.Context {
+	if user := fairqueue.GetUser(ctx); user != fairqueue.NoUser {
+		w.user.Store(uint32(user))
+		return ctx
+	}
+	return fairqueue.WithUser(ctx, fairqueue.User(w.user.Load()))
 }
 
 // writeWithinChunk waits for memory with mu released, because uploads and other
@@ -197,10 +209,11 @@ func (w *Writer) packExtentsLocked(source *blockSource, extents []extent) {
 // transfers its memory to the cache.
 func (w *Writer) uploadBlock(source *blockSource, data []byte, allocatedBytes int, version *openVersion) {
 	store := w.store
-	store.uploadSlots <- struct{}{}
+	ctx := fairqueue.WithUser(store.ctx, fairqueue.User(w.user.Load()))
+	_ = store.uploadSlots.Acquire(context.WithoutCancel(ctx), 1) // It fails only if its context ends.
 	source.hash, source.uploadStartTime = block.Sum(data), time.Now()
-	pin, err := store.putBlock(source.hash, data)
-	<-store.uploadSlots
+	pin, err := store.putBlock(ctx, source.hash, data)
+	store.uploadSlots.Release(1)
 	if err == nil {
 		version.protection.addBlocks(pin, source)
 	}

@@ -48,11 +48,11 @@ func (s *Store) retryUnderNewPins(ctx context.Context, call func(ids.Epoch) erro
 
 // putBlock is Blocks.Put, repeated during an outage, and while the cluster may still free space for data.
 // The caller owns the returned pin.
-func (s *Store) putBlock(hash block.Hash, data []byte) (epochPin, error) {
+func (s *Store) putBlock(ctx context.Context, hash block.Hash, data []byte) (epochPin, error) {
 	start := time.Now()
 	for deadline := start.Add(2 * fullMarkLag); ; {
-		pin, err := s.retryUnderNewPins(s.ctx, func(epoch ids.Epoch) error {
-			return s.options.Blocks.Put(s.ctx, hash, data, epoch)
+		pin, err := s.retryUnderNewPins(ctx, func(epoch ids.Epoch) error {
+			return s.options.Blocks.Put(ctx, hash, data, epoch)
 		})
 		switch {
 		case !fserr.Is(err, fserr.NoSpace):
@@ -62,7 +62,7 @@ func (s *Store) putBlock(hash block.Hash, data []byte) (epochPin, error) {
 		case s.options.IsClusterFull() || time.Now().After(deadline): // Until then, the map may lag the nodes.
 			return nil, err
 		}
-		if !ctxtime.Sleep(s.ctx, fullMarkLag/4) {
+		if !ctxtime.Sleep(ctx, fullMarkLag/4) {
 			return nil, err
 		}
 	}

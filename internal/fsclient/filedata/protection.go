@@ -380,8 +380,10 @@ func (s *Store) stampBlocksAtEpoch(
 // uploadCachedBlock stores a block again that was collected after its session's end. It fails with NotFound unless
 // the cache still has it.
 func (s *Store) uploadCachedBlock(ctx context.Context, source *blockSource, epoch ids.Epoch) error {
-	s.uploadSlots <- struct{}{}
-	defer func() { <-s.uploadSlots }()
+	if err := s.uploadSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.uploadSlots.Release(1)
 	data := make([]byte, source.length)
 	whole := block.Range{Hash: source.hash, BlockLength: source.length, Length: source.length}
 	if err := s.options.Cache.Read(ctx, blockcache.Request{Range: whole, Destination: data}); err != nil {

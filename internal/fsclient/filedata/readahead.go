@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
 )
 
@@ -72,6 +73,7 @@ func (r *readAhead) prefetch(ctx context.Context, cache *blockcache.Cache, sourc
 	}
 	defer taken.release()
 	reached := taken.end
+	current.stream.SetUser(fairqueue.GetUser(ctx))
 	_ = taken.visitExtents(ctx, func(next extent) bool {
 		if next.isInMemory || cache.Prefetch(&current.stream, next.getBlockRange()) {
 			return true

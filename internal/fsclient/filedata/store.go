@@ -27,6 +27,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
@@ -85,7 +86,7 @@ type Store struct {
 	session     session
 	metrics     *metrics
 	buffers     *bufferBudget
-	uploadSlots chan struct{}
+	uploadSlots *fairqueue.Semaphore
 	holds       holdTable
 	// reservations has a *reservation key for each one that needs a renewal.
 	reservations  sync.Map
@@ -113,7 +114,7 @@ func newStore(options Options, session session) *Store {
 		options:       options,
 		session:       session,
 		buffers:       newBufferBudget(options.WriteBufferBytes),
-		uploadSlots:   make(chan struct{}, maxUploadCount),
+		uploadSlots:   fairqueue.NewSemaphore(fairqueue.SemaphoreOptions{Size: maxUploadCount}),
 		holds:         holdTable{protections: make(map[*protection]struct{})},
 		outageWarning: rate.Sometimes{Interval: time.Minute},
 	}

@@ -18,6 +18,8 @@ import (
 //
 // Lock order: operationMu, mu, and then the locks of the store.
 type Writer struct {
+	// user is the fairqueue.User of the last write, or else of the open.
+	user        atomic.Uint32
 	store       *Store
 	reservation *reservation
 	readAhead   readAhead
@@ -109,6 +111,7 @@ func (s *Store) OpenWriter(ctx context.Context, version Version) (*Writer, error
 		return nil, err
 	}
 	w := &Writer{store: s, reservation: s.newReservation(version.Inode), buffers: make(map[int64]*dirtyBuffer)}
+	w.recordUser(ctx)
 	w.resetLocked(opened, false)
 	w.history = newWriteHistory(version)
 	return w, nil

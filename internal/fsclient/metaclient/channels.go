@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -12,8 +13,8 @@ import (
 // session's mutations, of which at most one is in flight. A shard stores one result per channel, so the pool
 // reuses the most recently freed channel first.
 type mutationChannelPool struct {
-	// permits has one element per channel in use.
-	permits chan struct{}
+	// permits has one unit per channel in use.
+	permits *fairqueue.Semaphore
 
 	mu struct {
 		sync.Mutex
@@ -24,16 +25,14 @@ type mutationChannelPool struct {
 }
 
 func newMutationChannelPool(capacity int) *mutationChannelPool {
-	return &mutationChannelPool{permits: make(chan struct{}, capacity)}
+	return &mutationChannelPool{permits: fairqueue.NewSemaphore(fairqueue.SemaphoreOptions{Size: int64(capacity)})}
 }
 
 // acquireID returns an identity without a session, on a channel that no other
 // mutation is using. It waits while all channels are in use.
 func (p *mutationChannelPool) acquireID(ctx context.Context) (*namespacepb.MutationID, error) {
-	select {
-	case p.permits <- struct{}{}:
-	case <-ctx.Done():
-		return nil, fserr.New(fserr.Unavailable, "wait for one of %d mutation channels: %v", cap(p.permits), ctx.Err())
+	if err := p.permits.Acquire(ctx, 1); err != nil {
+		return nil, fserr.New(fserr.Unavailable, "wait for a free mutation channel: %v", err)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -51,5 +50,5 @@ func (p *mutationChannelPool) releaseID(id *namespacepb.MutationID) {
 	p.mu.Lock()
 	p.mu.freeChannels = append(p.mu.freeChannels, id.Channel)
 	p.mu.Unlock()
-	<-p.permits
+	p.permits.Release(1)
 }

@@ -16,15 +16,15 @@ const (
 // the request is a VoterRead that allows a follower.
 var (
 	Mutate = rpc.NewMethod[MutateRequest, MutateResponse](
-		200, "namespace.Mutate", clientRoles).WithAdmissionLimit()
+		200, "namespace.Mutate", clientRoles).WithAdmissionLimit().WithWork(rpc.WorkMutation)
 	Lookup = rpc.NewMethod[LookupRequest, LookupResponse](
 		201, "namespace.Lookup", clientRoles).WithAdmissionLimit()
 	GetInode = rpc.NewMethod[GetInodeRequest, GetInodeResponse](
 		202, "namespace.GetInode", clientRoles).WithAdmissionLimit()
 	GetInodes = rpc.NewMethod[GetInodesRequest, GetInodesResponse](
-		203, "namespace.GetInodes", clientRoles).WithAdmissionLimit()
+		203, "namespace.GetInodes", clientRoles).WithAdmissionLimit().WithWork(rpc.WorkScan)
 	ReadDirectory = rpc.NewMethod[ReadDirectoryRequest, ReadDirectoryResponse](
-		204, "namespace.ReadDirectory", clientRoles).WithAdmissionLimit()
+		204, "namespace.ReadDirectory", clientRoles).WithAdmissionLimit().WithWork(rpc.WorkScan)
 	ReadExtents = rpc.NewMethod[ReadExtentsRequest, ReadExtentsResponse](
 		205, "namespace.ReadExtents", clientRoles).WithAdmissionLimit()
 	GetXattr = rpc.NewMethod[GetXattrRequest, GetXattrResponse](
@@ -35,14 +35,14 @@ var (
 	ListVersions = rpc.NewMethod[ListVersionsRequest, ListVersionsResponse](
 		209, "namespace.ListVersions", clientRoles).WithAdmissionLimit()
 	ListDeleted = rpc.NewMethod[ListDeletedRequest, ListDeletedResponse](
-		210, "namespace.ListDeleted", clientRoles).WithAdmissionLimit()
+		210, "namespace.ListDeleted", clientRoles).WithAdmissionLimit().WithWork(rpc.WorkScan)
 	GetUsage = rpc.NewMethod[GetUsageRequest, GetUsageResponse](211, "namespace.GetUsage", clientRoles)
 )
 
 // Calls that read history.
 var (
 	ListNameSpans = rpc.NewMethod[ListNameSpansRequest, ListNameSpansResponse](
-		224, "namespace.ListNameSpans", clientRoles).WithAdmissionLimit()
+		224, "namespace.ListNameSpans", clientRoles).WithAdmissionLimit().WithWork(rpc.WorkScan)
 	GetPastInode = rpc.NewMethod[GetPastInodeRequest, GetPastInodeResponse](
 		225, "namespace.GetPastInode", clientRoles).WithAdmissionLimit()
 	ListProjectHistories = rpc.NewMethod[ListProjectHistoriesRequest, ListProjectHistoriesResponse](

@@ -2,8 +2,10 @@
 package storagepb
 
 import (
+	"cmp"
 	"context"
 
+	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
@@ -22,7 +24,7 @@ var (
 	// and made the bytes and the stamp durable (B1). Errors: StaleMap (refresh
 	// the map and choose again), Corrupt (the payload does not match the hash),
 	// and NoSpace, Overloaded or Unavailable (go on to the next candidate).
-	Put = rpc.NewBulkMethod[PutRequest, PutResponse](500, "storage.Put", clientRoles)
+	Put = rpc.NewBulkMethod[PutRequest, PutResponse](500, "storage.Put", clientRoles).WithAdmissionLimit()
 
 	// Stamp is a put without the bytes, for blocks that the node already has.
 	// Its errors are those of Put.
@@ -31,7 +33,8 @@ var (
 	// Get returns a block or a range of it, unverified: the caller must pass
 	// the payload to block.VerifyPayload (B2). Errors: NotFound, or Corrupt for
 	// a copy that cannot be read.
-	Get = rpc.NewBulkMethod[GetRequest, GetResponse](502, "storage.Get", readerRoles)
+	Get = rpc.NewBulkMethod[GetRequest, GetResponse](502, "storage.Get", readerRoles).WithAdmissionLimit().
+		WithResponseBytes(func(request *GetRequest) int { return cmp.Or(int(request.Length), block.MaxSize) })
 
 	// FindSource reserves a source of a hot block, and waits up to a second for
 	// one. It is a bulk method so that it shares the connection of the Get before it.
