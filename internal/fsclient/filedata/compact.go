@@ -3,6 +3,7 @@ package filedata
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -22,6 +23,8 @@ const (
 	alwaysMergedBytes = 16 << 10
 	// maxMergingWriteBytes is the size from which new bytes are a good block alone.
 	maxMergingWriteBytes = 1 << 20
+	// maxUncontendedExtents is the longest tail that every appender merges.
+	maxUncontendedExtents = 6 * compactionPeriod
 	// maxChunkExtents is the fragmentation at which an overwritten chunk is rewritten.
 	maxChunkExtents = 128
 )
@@ -40,7 +43,7 @@ func (w *Writer) compactChunks(ctx context.Context) {
 	w.mu.RUnlock()
 	deadline := time.Now().Add(compactionTimeout)
 	for _, chunkStart := range chunkStarts[:min(len(chunkStarts), maxCompactedChunks)] {
-		if err := w.compactChunk(ctx, deadline, chunkStart, status.ExtendsBase); err != nil {
+		if err := w.compactChunk(ctx, deadline, chunkStart, status); err != nil {
 			w.store.options.Logger.Debug("skipped the merging of small extents", "inode",
 				status.Base.Inode, "offset", chunkStart, "error", err)
 			return
@@ -48,7 +51,7 @@ func (w *Writer) compactChunks(ctx context.Context) {
 	}
 }
 
-func (w *Writer) compactChunk(ctx context.Context, deadline time.Time, chunkStart int64, extendsBase bool) error {
+func (w *Writer) compactChunk(ctx context.Context, deadline time.Time, chunkStart int64, status Status) error {
 	taken, err := w.takeLayout(layoutRequest{offset: chunkStart, length: chunkSize})
 	if err != nil {
 		return err
@@ -62,7 +65,7 @@ func (w *Writer) compactChunk(ctx context.Context, deadline time.Time, chunkStar
 		return true
 	})
 	if len(extents) <= maxChunkExtents {
-		if !extendsBase {
+		if !status.ExtendsBase {
 			return err
 		}
 		extents = selectMergeableTail(extents)
@@ -70,7 +73,16 @@ func (w *Writer) compactChunk(ctx context.Context, deadline time.Time, chunkStar
 	if err != nil || !slices.ContainsFunc(extents, func(e extent) bool { return !e.isInMemory }) {
 		return err
 	}
+	if !status.HasPositionalChange && !isChosenCompactor(len(extents)) {
+		return nil
+	}
 	return w.rewriteExtents(ctx, deadline, extents)
+}
+
+// isChosenCompactor draws whether an appender merges a tail of extentCount extents. Concurrent appenders see the same
+// tail until the first merge is committed, so its length is about their number, and only one of them should read it.
+func isChosenCompactor(extentCount int) bool {
+	return extentCount <= maxUncontendedExtents || rand.N(extentCount) < compactionPeriod
 }
 
 // selectMergeableTail returns the suffix of a chunk's extents that is worth
