@@ -3,6 +3,7 @@ package filedata
 import (
 	"context"
 	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
@@ -99,7 +100,7 @@ func (w *Writer) stampSharedBlocks(ctx context.Context, extents []extent) (map[b
 	var sources []*blockSource
 	for _, next := range extents {
 		if isWorthSharing(next) && shared[next.source.hash] == nil {
-			source := &blockSource{hash: next.source.hash, length: next.source.length}
+			source := &blockSource{hash: next.source.hash, length: next.source.length, uploadStartTime: time.Now()}
 			shared[source.hash], sources = source, append(sources, source)
 		}
 	}

@@ -2,7 +2,7 @@ package filedata
 
 import (
 	"context"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
@@ -17,30 +17,57 @@ const (
 	maxRecheckCount = 3
 )
 
+// copyCheck returns when the running check of a save's recent blocks has ended. checkTime is when all blocks of that
+// save had three copies.
+type copyCheck func() (checkTime time.Time, err error)
+
 // confirmEarlyUploads gives three copies again to the blocks of the flushed overlay that have lost one since
-// their acknowledgement (B1). saveTime is the start of the save. The caller holds operationMu.
-func (w *Writer) confirmEarlyUploads(ctx context.Context, saveTime time.Time) (checkTime time.Time, err error) {
+// their acknowledgement (B1). A block that had them within maxUploadAge may be committed meanwhile, like one that the
+// save puts itself, so its check continues in the background. saveTime is the start of the save. The caller holds
+// operationMu.
+func (w *Writer) confirmEarlyUploads(ctx context.Context, saveTime time.Time) (copyCheck, error) {
 	w.mu.RLock()
 	sources := listSources(w.content.overlay.listExtents(0, w.content.size))
 	w.mu.RUnlock()
-	checkTime, err = w.store.restoreCopies(ctx, slices.DeleteFunc(sources, func(source *blockSource) bool {
-		return source.uploadStartTime.After(saveTime) && time.Since(source.uploadStartTime) < maxUploadAge
-	}))
+	var old, recent []*blockSource
+	for _, source := range sources {
+		if time.Since(source.uploadStartTime) >= maxUploadAge {
+			old = append(old, source)
+		} else if !source.uploadStartTime.After(saveTime) {
+			recent = append(recent, source)
+		}
+	}
+	if len(old) > 0 { // The save needs that round trip anyway.
+		old, recent = append(old, recent...), nil
+	}
+	checkTime, err := w.store.restoreCopies(ctx, old)
 	if err != nil && ctx.Err() == nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.failLocked(err)
 	}
-	return checkTime, err
+	if len(recent) == 0 {
+		return func() (time.Time, error) { return checkTime, nil }, err
+	}
+	check := sync.OnceValues(func() (time.Time, error) {
+		if _, err := w.store.restoreCopies(ctx, recent); ctx.Err() == nil {
+			return checkTime, err
+		}
+		return time.Time{}, nil // A commit that outlasts ctx repeats the check.
+	})
+	go func() { _, _ = check() }() // The later call gets the same result.
+	return check, nil
 }
 
-// confirmCommittedBlocks restores the copies that were lost since checkTime, if the commit or an earlier
+// confirmCommittedBlocks waits for check, and restores the copies that were lost since, if the commit or an earlier
 // restoration was slow. Its error is always EIO, because the other errors imply that nothing was committed.
-func (p *commitPlan) confirmCommittedBlocks(ctx context.Context, checkTime time.Time) (err error) {
-	for count := 0; count < maxRecheckCount && time.Since(checkTime) >= maxUploadAge; count++ {
-		if checkTime, err = p.base.store.restoreCopies(ctx, listSources(p.extents)); err != nil {
-			return fserr.New(fserr.Unavailable, "the version is committed, but a block lacks three copies: %v", err)
-		}
+func (p *commitPlan) confirmCommittedBlocks(ctx context.Context, check copyCheck) error {
+	checkTime, err := check()
+	for count := 0; err == nil && count < maxRecheckCount && time.Since(checkTime) >= maxUploadAge; count++ {
+		checkTime, err = p.base.store.restoreCopies(ctx, listSources(p.extents))
+	}
+	if err != nil {
+		return fserr.New(fserr.Unavailable, "the version is committed, but a block lacks three copies: %v", err)
 	}
 	return nil
 }

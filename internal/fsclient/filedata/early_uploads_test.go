@@ -2,6 +2,7 @@ package filedata
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -46,6 +47,39 @@ func TestSaveRestoresTheCopiesOfUploadsInFlight(t *testing.T) {
 	store.write(writer, makeData(1, 2*chunkSize), 0)
 	<-started
 	time.AfterFunc(maxUploadAge/10, func() { close(resume) })
+	store.save(writer)
+	require.Positive(t, cluster.stampCount.Load())
+}
+
+// overlapCluster answers a check of copies only after a commit, and finds none.
+type overlapCluster struct {
+	degradedCluster
+	committed chan struct{}
+}
+
+func (c *overlapCluster) CheckCopies(ctx context.Context, hashes []block.Hash) []bool {
+	select {
+	case <-c.committed:
+		return c.degradedCluster.CheckCopies(ctx, hashes)
+	case <-time.After(waitTimeout):
+		return slices.Repeat([]bool{true}, len(hashes))
+	}
+}
+
+func (c *overlapCluster) Mutate(
+	ctx context.Context, request *namespacepb.MutateRequest,
+) (*namespacepb.MutateResponse, error) {
+	defer close(c.committed)
+	return c.fakeCluster.Mutate(ctx, request)
+}
+
+func TestSaveChecksRecentUploadsBesideItsCommit(t *testing.T) {
+	cluster := &overlapCluster{degradedCluster{fakeCluster: newFakeCluster()}, make(chan struct{})}
+	store := newTestStore(t, cluster.fakeCluster, 1)
+	store.options.Blocks, store.options.Metadata = cluster, cluster
+	writer := store.openWriter(testInode)
+	store.write(writer, makeData(1, 100), 0)
+	require.NoError(t, writer.flushBuffers(t.Context()))
 	store.save(writer)
 	require.Positive(t, cluster.stampCount.Load())
 }

@@ -34,7 +34,7 @@ type blockSource struct {
 	referencedBytes atomic.Int64
 	// stamp is the epoch of this client's last put or stamp of the block.
 	stamp atomic.Uint64
-	// uploadStartTime precedes every acknowledgement of the block's put. It is zero for a block that was not put.
+	// uploadStartTime precedes every acknowledgement of the block's put, or of the stamp of a shared block.
 	uploadStartTime time.Time
 }
 

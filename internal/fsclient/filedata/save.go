@@ -91,7 +91,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	if err := w.flushBuffers(ctx); err != nil {
 		return nil, err
 	}
-	checkTime, err := w.confirmEarlyUploads(ctx, saveTime)
+	check, err := w.confirmEarlyUploads(ctx, saveTime)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	if err == nil {
 		// A hold can now replace the pin, which would end the session during a long wait for copies.
 		successor = plan.base.openSuccessor(NewVersion(state, pin.GetEpoch()), pin)
-		if err = plan.confirmCommittedBlocks(ctx, checkTime); err != nil {
+		if err = plan.confirmCommittedBlocks(ctx, check); err != nil {
 			successor.release()
 		}
 	} else {

@@ -1,6 +1,7 @@
 package filedata
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -13,13 +14,17 @@ func (w *Writer) SaveToHistory(ctx context.Context) error {
 	if err := w.flushBuffers(ctx); err != nil {
 		return err
 	}
-	if _, err := w.confirmEarlyUploads(ctx, saveTime); err != nil {
+	check, err := w.confirmEarlyUploads(ctx, saveTime)
+	if err == nil {
+		_, err = check()
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
 	defer w.store.session.pinLatestEpoch().Release() // It covers any intermediate draft.
 	plan := w.planCommit(SaveOptions{})
 	plan.isHistoryOnly = true
-	_, err := plan.commitReplacement(ctx)
+	_, err = plan.commitReplacement(ctx)
 	return err
 }
 
