@@ -27,6 +27,7 @@ func TestRoundTrips(t *testing.T) {
 	})
 	runCases(t, cluster,
 		testRedundantChownIsPartOfTheSave,
+		testRedundantChmodOfANewFileNeedsNoMutation,
 		testChmodUndoesChangeOfOtherMount,
 		testFstatAfterOpenMakesOneCall,
 		testFstatSeesRenameAndUnlinkAtOnce,
@@ -67,6 +68,23 @@ func testRedundantChownIsPartOfTheSave(t *testing.T, f fixture) {
 	require.Greater(t, after.Ctim.Nano(), before.Ctim.Nano())
 	require.NoError(t, file.Close())
 	require.Equal(t, after.Ctim, statPath(t, b).Ctim)
+}
+
+func testRedundantChmodOfANewFileNeedsNoMutation(t *testing.T, f fixture) {
+	for name, content := range map[string]string{"written": "content", "empty": ""} {
+		a, b := f.getPaths(name)
+		file := openFile(t, a, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+		before := statFile(t, file)
+		require.Equal(t, 1, f.countMetadataCalls(t, "mutation", func() {
+			require.NoError(t, unix.Fchmod(int(file.Fd()), before.Mode))
+			after := statFile(t, file)
+			require.Greater(t, after.Ctim.Nano(), before.Ctim.Nano(), name)
+			writeString(t, file, content)
+			require.NoError(t, file.Close())
+			saved := statPath(t, b)
+			require.GreaterOrEqual(t, saved.Ctim.Nano(), after.Ctim.Nano(), name)
+		}), name)
+	}
 }
 
 func testChmodUndoesChangeOfOtherMount(t *testing.T, f fixture) {
