@@ -16,6 +16,7 @@ func TestPrefetchedValuesAreNeverStale(t *testing.T) {
 		testWalkSeesChangeOfPrefetchedDirectory,
 		testReaderSeesChangeOfPrefetchedSibling,
 		testStatSeesChangeOfPrefetchedHardLink,
+		testStatSeesChangeOfPrefetchedNameInALargeDirectory,
 	)
 }
 
@@ -86,4 +87,22 @@ func testStatSeesChangeOfPrefetchedHardLink(t *testing.T, f fixture) {
 	})
 	saveFile(t, a+".links/4", "changed")
 	require.EqualValues(t, len("changed"), statPath(t, b+"/4").Size)
+}
+
+func testStatSeesChangeOfPrefetchedNameInALargeDirectory(t *testing.T, f fixture) {
+	const metric, statCount = `vulcan_client_metadata_call_seconds_count{kind="read"}`, 1000
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	a, b := f.getPaths("large")
+	runShell(t, f.a, `mkdir "$1" && cd "$1" && seq 1000 2099 | xargs -P 4 -n 100 touch`, a)
+	readEntries(t, b)
+	initialCount := f.readMetric(t, 1, metric)
+	for index := range statCount {
+		statPath(t, fmt.Sprint(b, "/", 1000+index))
+	}
+	require.Less(t, f.readMetric(t, 1, metric)-initialCount, statCount/2)
+	saveFile(t, a+"/2001", "changed")
+	require.NoError(t, os.Remove(a+"/2002"))
+	require.EqualValues(t, len("changed"), statPath(t, b+"/2001").Size)
+	require.NoFileExists(t, b+"/2002")
 }

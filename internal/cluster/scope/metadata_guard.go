@@ -103,6 +103,7 @@ func clearContentsRequest(scope *pki.Scope, request rpc.Message) {
 	})
 	if hasLease && leasing.GetLease() != nil && !scope.AllowsAllProjects() {
 		leasing.GetLease().MaxContentsEntries, leasing.GetLease().IncludesPopularNames = 0, false
+		leasing.GetLease().FurtherNames = nil
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/sealedtree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/statahead"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -105,10 +106,17 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 	if err != nil {
 		return fs.toStatus(err)
 	}
+	end := input.Offset
 	for _, entry := range entries {
 		if !out.AddDirEntry(fuse.DirEntry{Name: string(entry.Name), Ino: entry.Entry.Inode, Mode: entry.Entry.Type}) {
 			break
 		}
+		end++
+	}
+	if h.packed != nil || len(h.head) > namespacepb.MaxContentsEntries {
+		key := statahead.Key{Thread: ctx.thread, Directory: n.inode.number}
+		listing := &directoryHandle{head: h.head, packed: h.packed}
+		fs.largeListings.RecordRead(key, input.Offset, end, listing.getEntries)
 	}
 	return fuse.OK
 }

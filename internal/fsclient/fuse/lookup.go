@@ -88,7 +88,7 @@ func (fs *fileSystem) lookUpName(
 	}
 	if read.sealed != nil {
 		fs.cacheSealedEntry(n, read, out)
-	} else if n.view != nil {
+	} else if fs.prefetchListedNames(ctx.thread, at, n.inode.number); n.view != nil {
 		fs.recordFileRead(ctx.thread, n, read)
 		fs.prefetchSiblingStates(ctx, at.parent.inode, state)
 		out.SetAttrTimeout(max(out.AttrTimeout()-ctx.startTime.Sub(read.startTime), 0))

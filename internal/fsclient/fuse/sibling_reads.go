@@ -10,6 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/statahead"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -60,6 +61,14 @@ func (fs *fileSystem) prefetchSiblingStates(ctx *requestContext, directory *inod
 	}
 	for _, sibling := range fs.extendSeries(ctx, directory, &directory.stateReads, found.GetInode()) {
 		fs.client.Meta.PrefetchState(sibling, func(metaclient.State) {})
+	}
+}
+
+// prefetchListedNames runs after a LOOKUP has found an inode at a dentry key.
+func (fs *fileSystem) prefetchListedNames(thread threadID, at dentryKey, found ids.Inode) {
+	key := statahead.Key{Thread: thread, Directory: at.parent.inode.number}
+	if names := fs.largeListings.RecordLookup(key, at.name, found); names != nil {
+		fs.client.Meta.PrefetchNames(key.Directory, names)
 	}
 }
 

@@ -1,13 +1,17 @@
 package metaclient
 
 import (
+	"slices"
+
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const (
 	maxRunningPrefetches = 32
-	// maxPrefetchedEntries is the size of the largest directory whose contents are leased ahead.
+	// maxPrefetchedEntries is the size of the largest directory whose contents are leased ahead, and the number of
+	// names in one call.
 	maxPrefetchedEntries = 256
 )
 
@@ -45,6 +49,27 @@ func (c *Client) PrefetchState(inode ids.Inode, useState func(State)) {
 		}
 		return err
 	})
+}
+
+// PrefetchNames starts to lease names of directory, with the states that are on the shards of those names.
+func (c *Client) PrefetchNames(directory ids.Inode, names [][]byte) {
+	namesByOwner := make(map[ids.Inode][][]byte)
+	for _, name := range names {
+		owner := ids.Inode(c.partitions.LocateName(uint64(directory), name))
+		if c.leases.Lookup(nil, owner, string(name)).Remaining == 0 {
+			namesByOwner[owner] = append(namesByOwner[owner], name)
+		}
+	}
+	for owner, ownedNames := range namesByOwner {
+		for batch := range slices.Chunk(ownedNames, maxPrefetchedEntries) {
+			c.startPrefetch(owner, func() error {
+				callStart := c.leases.BeginCall(c.getShard(owner))
+				callStart.Request.FurtherNames = batch[1:]
+				_, _, err := c.readEntry(c.ctx, nil, leasepb.MakeEntryKey(owner, string(batch[0])), callStart)
+				return err
+			})
+		}
+	}
 }
 
 // ListLeasedEntries returns the entries of directory in order, or nil if that needs a call. It checks no permission.
