@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/clone"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -24,9 +25,9 @@ func TestIncompleteCopiesEndWithTheirSession(t *testing.T) {
 		return connected.WithUser(User{})
 	}
 	createCopy := func(command *Client, path string, fileType uint32) {
-		entry, err := command.resolveNewEntryName(ctx, root+path, false)
+		entry, err := command.tree.ResolveNewEntryName(ctx, root+path, false)
 		require.NoError(t, err)
-		_, err = command.newTreeCopy().createInode(ctx, entry, &namespacepb.Create{Mode: fileType | 0o700})
+		_, err = clone.NewCopier(command.tree).CreateInode(ctx, entry, &namespacepb.Create{Mode: fileType | 0o700})
 		require.NoError(t, err)
 	}
 	user, killed, newName := connectClient(), connectClient(), namespacepb.NewTemporaryName

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/activity"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
@@ -42,7 +43,7 @@ type Load struct {
 func (c *Client) SampleActivity(ctx context.Context, duration time.Duration, limit int) (Activity, error) {
 	sample, silentAddresses, err := activity.Collect(ctx, c.endpoint.Pool, c.listNodeAddresses(), duration, limit)
 	if err != nil {
-		return Activity{}, convertError(err)
+		return Activity{}, treeclient.ConvertError(err)
 	}
 	convertCounters := func(counters []*nodepb.Counter, getName func(key []byte) string) []Load {
 		loads := make([]Load, len(counters))
@@ -58,7 +59,7 @@ func (c *Client) SampleActivity(ctx context.Context, duration time.Duration, lim
 		Clients: convertCounters(sample.Clients, func(key []byte) string { return string(key) }),
 		Directories: convertCounters(sample.Directories, func(key []byte) string {
 			directory := ids.Inode(binary.BigEndian.Uint64(key))
-			if path, err := c.findDirectoryPath(ctx, directory); err == nil {
+			if path, err := c.tree.FindDirectoryPath(ctx, directory); err == nil {
 				return path
 			}
 			return fmt.Sprintf("inode %d", directory)
@@ -79,7 +80,7 @@ func formatUserKey(key []byte) string {
 
 func (c *Client) listNodeAddresses() []string {
 	var addresses []string
-	clusterMap := c.core.Control.GetMap().Record()
+	clusterMap := c.tree.Core.Control.GetMap().Record()
 	for _, node := range clusterMap.GetMetadata().GetNodes() {
 		if node.State != controlpb.NodeState_NODE_STATE_REMOVED {
 			addresses = append(addresses, node.Address)

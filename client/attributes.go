@@ -8,36 +8,41 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // Stat describes the file at path.
 func (c *Client) Stat(ctx context.Context, path string) (fs.FileInfo, error) {
-	return c.statPath(ctx, "stat", path, followLink)
+	return c.statPath(ctx, "stat", path, treeclient.FollowLink)
 }
 
 // Lstat is Stat that describes a symbolic link itself.
 func (c *Client) Lstat(ctx context.Context, path string) (fs.FileInfo, error) {
-	return c.statPath(ctx, "lstat", path, noFollowLink)
+	return c.statPath(ctx, "lstat", path, treeclient.NoFollowLink)
 }
 
-func (c *Client) statPath(ctx context.Context, operation, path string, policy linkPolicy) (fs.FileInfo, error) {
-	state, err := c.resolveCurrentState(ctx, path, policy)
+func (c *Client) statPath(
+	ctx context.Context, operation, path string, policy treeclient.LinkPolicy,
+) (fs.FileInfo, error) {
+	state, err := c.tree.ResolveCurrentState(ctx, path, policy)
 	if err != nil {
-		return nil, wrapPathError(operation, path, err)
+		return nil, treeclient.WrapPathError(operation, path, err)
 	}
 	return newFileInfo(path, state.Attributes), nil
 }
 
 // Chmod sets the permission, setuid, setgid and sticky bits.
 func (c *Client) Chmod(ctx context.Context, path string, mode fs.FileMode) error {
-	return c.setAttributes(ctx, "chmod", path, &namespacepb.AttributeChanges{Mode: new(encodePermissions(mode))})
+	return c.setAttributes(
+		ctx, "chmod", path, &namespacepb.AttributeChanges{Mode: new(treeclient.EncodePermissions(mode))},
+	)
 }
 
 // Chown sets the owner and the group. A negative id is left unchanged, and one above 4294967294 gives EINVAL.
 func (c *Client) Chown(ctx context.Context, path string, uid, gid int) error {
 	if int64(max(uid, gid)) >= math.MaxUint32 {
-		return wrapPathError("chown", path, syscall.EINVAL)
+		return treeclient.WrapPathError("chown", path, syscall.EINVAL)
 	}
 	changes := new(namespacepb.AttributeChanges)
 	if uid >= 0 {
@@ -65,61 +70,61 @@ func (c *Client) Chtimes(ctx context.Context, path string, accessTime, modificat
 func (c *Client) setAttributes(
 	ctx context.Context, operation, path string, changes *namespacepb.AttributeChanges,
 ) error {
-	state, err := c.resolvePath(ctx, path, followLink)
+	state, err := c.tree.ResolvePath(ctx, path, treeclient.FollowLink)
 	if err != nil {
-		return wrapPathError(operation, path, err)
+		return treeclient.WrapPathError(operation, path, err)
 	}
-	file := c.files.AcquireFile(state)
+	file := c.tree.Files.AcquireFile(state)
 	defer file.Release()
-	return wrapPathError(operation, path, file.SetAttributes(ctx, c.caller, changes))
+	return treeclient.WrapPathError(operation, path, file.SetAttributes(ctx, c.tree.Caller, changes))
 }
 
 // Truncate saves a version of the file that is cut or zero-extended to size.
 func (c *Client) Truncate(ctx context.Context, path string, size int64) error {
-	return wrapPathError("truncate", path, c.truncatePath(ctx, path, size))
+	return treeclient.WrapPathError("truncate", path, c.truncatePath(ctx, path, size))
 }
 
 func (c *Client) truncatePath(ctx context.Context, path string, size int64) error {
 	if size < 0 {
 		return syscall.EINVAL
 	}
-	state, err := c.resolvePath(ctx, path, followLink)
+	state, err := c.tree.ResolvePath(ctx, path, treeclient.FollowLink)
 	if err != nil {
 		return err
 	}
-	if err := checkRegularFile(state); err != nil {
+	if err := treeclient.CheckRegularFile(state); err != nil {
 		return err
 	}
-	if err := c.checkAccess(state, namespacepb.AccessWrite); err != nil {
+	if err := c.tree.CheckAccess(state, namespacepb.AccessWrite); err != nil {
 		return err
 	}
-	file := c.files.AcquireFile(state)
+	file := c.tree.Files.AcquireFile(state)
 	defer file.Release()
-	return file.Truncate(ctx, c.caller, size, nil)
+	return file.Truncate(ctx, c.tree.Caller, size, nil)
 }
 
 // GetXattr returns the value of an extended attribute, or ENODATA.
 func (c *Client) GetXattr(ctx context.Context, path, name string) ([]byte, error) {
 	var value []byte
-	state, err := c.resolvePath(ctx, path, followLink)
+	state, err := c.tree.ResolvePath(ctx, path, treeclient.FollowLink)
 	if err == nil {
-		value, err = c.meta.GetXattr(ctx, c.caller, state.GetInode(), name)
+		value, err = c.tree.Meta.GetXattr(ctx, c.tree.Caller, state.GetInode(), name)
 	}
-	return value, wrapPathError("getxattr", path, err)
+	return value, treeclient.WrapPathError("getxattr", path, err)
 }
 
 // ListXattrs returns the names of the extended attributes, sorted.
 func (c *Client) ListXattrs(ctx context.Context, path string) ([]string, error) {
 	var rawNames [][]byte
-	state, err := c.resolvePath(ctx, path, followLink)
+	state, err := c.tree.ResolvePath(ctx, path, treeclient.FollowLink)
 	if err == nil {
-		rawNames, err = c.meta.ListXattrs(ctx, state.GetInode())
+		rawNames, err = c.tree.Meta.ListXattrs(ctx, state.GetInode())
 	}
 	var names []string
 	for _, name := range rawNames {
 		names = append(names, string(name))
 	}
-	return names, wrapPathError("listxattr", path, err)
+	return names, treeclient.WrapPathError("listxattr", path, err)
 }
 
 // SetXattr creates or replaces an extended attribute.
@@ -133,10 +138,10 @@ func (c *Client) RemoveXattr(ctx context.Context, path, name string) error {
 }
 
 func (c *Client) changeXattr(ctx context.Context, operation, path string, change *namespacepb.SetXattr) error {
-	state, err := c.resolvePath(ctx, path, followLink)
+	state, err := c.tree.ResolvePath(ctx, path, treeclient.FollowLink)
 	if err == nil {
 		change.Inode = state.Attributes.Inode
-		_, err = c.meta.SetXattr(ctx, c.caller, change)
+		_, err = c.tree.Meta.SetXattr(ctx, c.tree.Caller, change)
 	}
-	return wrapPathError(operation, path, err)
+	return treeclient.WrapPathError(operation, path, err)
 }

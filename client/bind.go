@@ -10,20 +10,22 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/history"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // BindDirectory is for Vulcan's file commands. It returns a client that resolves path, and the paths that begin
 // with it, from the directory that path names now. The result is not valid for other paths.
 func (c *Client) BindDirectory(ctx context.Context, path string) (*Client, error) {
-	directory, err := c.resolvePath(ctx, path+"/.", followLink)
+	directory, err := c.tree.ResolvePath(ctx, path+"/.", treeclient.FollowLink)
 	if err != nil {
-		return nil, wrapPathError("open", path, err)
+		return nil, treeclient.WrapPathError("open", path, err)
 	}
-	bound := *c
-	bound.root = pathRoot{inode: directory.GetInode(), prefix: strings.TrimRight(path, "/")}
-	return &bound, nil
+	bound := c.derive()
+	bound.tree.Root = treeclient.Root{Inode: directory.GetInode(), Prefix: strings.TrimRight(path, "/")}
+	return bound, nil
 }
 
 // BindEntry is BindDirectory for the inode of any type that a listing has shown at path, even if it has been renamed
@@ -32,20 +34,20 @@ func (c *Client) BindDirectory(ctx context.Context, path string) (*Client, error
 func (c *Client) BindEntry(ctx context.Context, path string, listed *Attributes) (*Client, fs.FileInfo, error) {
 	state, err := c.findListedEntry(ctx, path, listed)
 	if err != nil {
-		return nil, nil, wrapPathError("open", path, err)
+		return nil, nil, treeclient.WrapPathError("open", path, err)
 	}
-	bound := *c
-	bound.root = pathRoot{inode: state.GetInode(), prefix: path}
+	bound := c.derive()
+	bound.tree.Root = treeclient.Root{Inode: state.GetInode(), Prefix: path}
 	if !state.IsDirectory() {
-		bound.root.file = &state
+		bound.tree.Root.File = &state
 	}
-	return &bound, newFileInfo(path, state.Attributes), nil
+	return bound, newFileInfo(path, state.Attributes), nil
 }
 
 // findListedEntry follows inode into no other directory, which the caller might not be permitted to search.
 func (c *Client) findListedEntry(ctx context.Context, path string, listed *Attributes) (metaclient.State, error) {
 	inode := ids.Inode(listed.Inode)
-	named, namedErr := c.resolveCurrentState(ctx, path, noFollowLink)
+	named, namedErr := c.tree.ResolveCurrentState(ctx, path, treeclient.NoFollowLink)
 	if namedErr == nil && named.GetInode() == inode {
 		return named, nil
 	}
@@ -54,7 +56,7 @@ func (c *Client) findListedEntry(ctx context.Context, path string, listed *Attri
 		return named, cmp.Or(err, namedErr)
 	}
 	entries, err := c.ReadDir(ctx, path[:strings.LastIndexByte(path, '/')+1]+".")
-	if ignoreRemoval(err) != nil || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+	if treeclient.IgnoreRemoval(err) != nil || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
 		info, err := entry.Info()
 		return err == nil && ids.Inode(info.Sys().(*Attributes).Inode) == inode
 	}) {
@@ -64,7 +66,9 @@ func (c *Client) findListedEntry(ctx context.Context, path string, listed *Attri
 	if _, isRemoved, err = c.readListedInode(ctx, path, listed); isRemoved || err != nil {
 		return named, cmp.Or(err, namedErr)
 	}
-	return named, cmp.Or(ignoreRemoval(namedErr), errors.New("the entry has left its directory since it was listed"))
+	return named, cmp.Or(
+		treeclient.IgnoreRemoval(namedErr), errors.New("the entry has left its directory since it was listed"),
+	)
 }
 
 // readListedInode returns the state of an inode that path no longer names, and whether that link was removed.
@@ -72,7 +76,7 @@ func (c *Client) readListedInode(
 	ctx context.Context, path string, listed *Attributes,
 ) (state metaclient.State, isRemoved bool, err error) {
 	inode := ids.Inode(listed.Inode)
-	state, err = c.meta.GetState(ctx, inode)
+	state, err = c.tree.Meta.GetState(ctx, inode)
 	if errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.LinkCount == 0 {
 		return state, true, nil
 	}
@@ -90,38 +94,23 @@ func (c *Client) readListedInode(
 // isLinkRemoved reports whether the retained history shows that the link to inode at path was removed or
 // replaced, possibly after renames within its directory.
 func (c *Client) isLinkRemoved(ctx context.Context, path string, inode ids.Inode) (bool, error) {
-	entry, err := c.resolveEntryName(ctx, path, syscall.EINVAL)
+	entry, err := c.tree.ResolveEntryName(ctx, path, syscall.EINVAL)
 	if err != nil {
-		return false, ignoreRemoval(err)
+		return false, treeclient.IgnoreRemoval(err)
 	}
-	history, err := c.readDirectoryHistory(ctx, entry)
+	directory, err := history.ReadDirectory(ctx, c.tree, entry)
 	var last *namespacepb.NameSpan
-	for _, span := range history.endedSpans {
+	for _, span := range directory.EndedSpans {
 		if ids.Inode(span.Entry.Inode) == inode {
 			last = span
 		}
 	}
 	if last.GetCause() == namespacepb.EndCause_END_CAUSE_RENAMED {
-		history, err = c.readDirectoryHistory(ctx, entryName{directory: entry.directory})
-		last = history.followRenames(last)
+		directory, err = history.ReadDirectory(ctx, c.tree, treeclient.EntryName{Directory: entry.Directory})
+		last = directory.FollowRenames(last)
 	}
 	if errors.Is(err, ErrHistoryIncomplete) {
 		return false, nil
 	}
 	return last != nil, err
-}
-
-// followRenames returns the span whose removal or replacement ended the link of span. It is nil if the link
-// still exists, or has left the directory.
-func (h directoryHistory) followRenames(span *namespacepb.NameSpan) *namespacepb.NameSpan {
-	spansByStart := make(map[int64]*namespacepb.NameSpan)
-	for _, ended := range h.endedSpans {
-		if ended.Entry.Inode == span.Entry.Inode && ended.StartNs < ended.EndNs {
-			spansByStart[ended.StartNs] = ended
-		}
-	}
-	for span.GetCause() == namespacepb.EndCause_END_CAUSE_RENAMED {
-		span = spansByStart[span.EndNs]
-	}
-	return span
 }

@@ -16,9 +16,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"time"
@@ -26,14 +23,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
-	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/incarnation"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -41,7 +37,7 @@ import (
 
 // ErrUnavailable means that too few nodes answered before the timeout or the
 // end of the context. A change that fails with it may still take effect.
-var ErrUnavailable = errors.New("cluster unavailable")
+var ErrUnavailable = treeclient.ErrUnavailable
 
 const defaultParallelism = 32
 
@@ -69,23 +65,14 @@ type User struct {
 
 // Client is a session with a cluster. It is safe for concurrent use.
 type Client struct {
-	endpoint    *rpc.Endpoint
-	core        *fsclient.Client
-	meta        *metaclient.Client
-	files       *openfile.Table
-	caller      *namespacepb.Caller
-	parallelism int
-	root        pathRoot
-	// isMountCall is set if the user does not hold the session's credentials.
-	isMountCall bool
-	// mountRoot is the top directory of the mount that received the call.
-	mountRoot ids.Inode
+	endpoint *rpc.Endpoint
+	tree     *treeclient.Client
 	// reportCopyProgress is set by WithCopyProgress.
 	reportCopyProgress func(CopyResult)
 }
 
 func init() {
-	clientcore.Get = func(client any) *fsclient.Client { return client.(*Client).core }
+	clientcore.Get = func(client any) *fsclient.Client { return client.(*Client).tree.Core }
 }
 
 // Connect opens a session as the user of the process. ctx limits only the opening.
@@ -106,7 +93,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	selector := incarnation.Selector{Endpoint: endpoint, Addresses: file.MetaAddresses, Logger: options.Logger}
 	if err := selector.BindCommand(ctx); err != nil {
 		endpoint.Close()
-		return nil, convertError(err)
+		return nil, treeclient.ConvertError(err)
 	}
 	coreOptions := fsclient.NewOptions(file, endpoint)
 	coreOptions.Logger, coreOptions.Registerer = options.Logger, options.Registerer
@@ -116,14 +103,13 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	core, err := fsclient.New(ctx, coreOptions)
 	if err != nil {
 		endpoint.Close()
-		return nil, convertError(err)
+		return nil, treeclient.ConvertError(err)
 	}
-	client := &Client{
-		endpoint: endpoint, core: core, meta: core.Meta, parallelism: cmp.Or(options.Parallelism, defaultParallelism),
-	}
-	client.root.inode = ids.RootInode
 	core.Meta.SetLeaseReleaseHook(func(leasepb.Key) {}) // Only a client with a hook tells the shards of its reads.
-	client.files = openfile.NewTable(core, nil, options.Registerer)
+	client := &Client{endpoint: endpoint, tree: &treeclient.Client{
+		Core: core, Meta: core.Meta, Files: openfile.NewTable(core, nil, options.Registerer),
+		Parallelism: cmp.Or(options.Parallelism, defaultParallelism), Root: treeclient.Root{Inode: ids.RootInode},
+	}}
 	return client.WithUser(user), nil
 }
 
@@ -142,50 +128,33 @@ func getProcessUser() (User, error) {
 // WithUser returns a client that shares c's session and acts as user. As with
 // NFS, the holder of a machine's credentials is trusted to name its users.
 func (c *Client) WithUser(user User) *Client {
+	derived := c.derive()
+	derived.tree.Caller = &namespacepb.Caller{Uid: user.UID, Gid: user.GID, Groups: user.Groups, CheckPermissions: true}
+	return derived
+}
+
+// derive returns a copy of c whose fields can be changed.
+func (c *Client) derive() *Client {
 	derived := *c
-	derived.caller = &namespacepb.Caller{Uid: user.UID, Gid: user.GID, Groups: user.Groups, CheckPermissions: true}
+	derived.tree = new(*c.tree)
 	return &derived
 }
 
 // GetUID returns the id of the user as whom c acts.
 func (c *Client) GetUID() uint32 {
-	return c.caller.Uid
+	return c.tree.Caller.Uid
 }
 
 // Close ends the session, for the clients from WithUser too. It frees the
 // session's locks and discards the unsaved changes of open files.
 func (c *Client) Close() error {
 	defer c.endpoint.Close()
-	return convertError(c.core.Close())
-}
-
-// convertError replaces the internal error kinds with the public ones. An errno
-// is returned bare, because os.IsNotExist and its peers do not unwrap.
-func convertError(err error) error {
-	classified, isClassified := errors.AsType[*fserr.Error](err)
-	switch {
-	case !isClassified || errors.Is(err, ErrUnavailable):
-		return err
-	case classified.Kind == fserr.POSIX:
-		return classified.Errno
-	case classified.Kind == fserr.Unavailable:
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	default:
-		return fmt.Errorf("%w (%w)", err, fserr.ToErrno(err))
-	}
-}
-
-// wrapPathError keeps the path of an error from deeper in a tree.
-func wrapPathError(operation, path string, err error) error {
-	if _, hasPath := errors.AsType[*fs.PathError](err); err == nil || hasPath {
-		return err
-	}
-	return &fs.PathError{Op: operation, Path: path, Err: convertError(err)}
+	return treeclient.ConvertError(c.tree.Core.Close())
 }
 
 func wrapLinkError(operation, oldPath, newPath string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return &os.LinkError{Op: operation, Old: oldPath, New: newPath, Err: convertError(err)}
+	return &os.LinkError{Op: operation, Old: oldPath, New: newPath, Err: treeclient.ConvertError(err)}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -40,7 +41,7 @@ type File struct {
 	lockWaitCtx  context.Context
 	endLockWaits context.CancelFunc
 	// directory is nil for a regular file. position guards its state.
-	directory *directoryReader
+	directory *treeclient.DirectoryReader
 
 	// position serializes Read, Write, Seek and ReadDir.
 	position struct {
@@ -55,7 +56,7 @@ func (f *File) Name() string {
 }
 
 func (f *File) wrapError(operation string, err error) error {
-	return wrapPathError(operation, f.path, err)
+	return treeclient.WrapPathError(operation, f.path, err)
 }
 
 // useHandle runs use unless the file is closed.
@@ -90,14 +91,14 @@ func (f *File) getSize() int64 {
 }
 
 func (f *File) getActor() openfile.Actor {
-	return openfile.Actor{Caller: f.client.caller}
+	return openfile.Actor{Caller: f.client.tree.Caller}
 }
 
 // reportRead advances the atime, and keeps another client's prompt save from taking an earlier mtime.
 func (f *File) reportRead() {
-	if now := f.client.core.Clock.Now(); time.Duration(now-f.readReportNs.Load()) >= readReportInterval {
+	if now := f.client.tree.Core.Clock.Now(); time.Duration(now-f.readReportNs.Load()) >= readReportInterval {
 		f.readReportNs.Store(now)
-		f.client.core.Meta.ReportUnleasedRead(f.inode)
+		f.client.tree.Core.Meta.ReportUnleasedRead(f.inode)
 		f.handle.RecordAccess()
 	}
 }
@@ -240,7 +241,7 @@ func (f *File) Stat() (fs.FileInfo, error) {
 	var attributes *namespacepb.Attributes
 	err := f.useHandle(func() error {
 		if f.directory != nil {
-			state, err := f.client.meta.GetState(f.ctx, f.inode)
+			state, err := f.client.tree.Meta.GetState(f.ctx, f.inode)
 			attributes = state.GetAttributes()
 			return err
 		}
@@ -264,7 +265,7 @@ func (f *File) ReadDir(limit int) ([]fs.DirEntry, error) {
 	if f.directory == nil {
 		return nil, f.wrapError("readdir", syscall.ENOTDIR)
 	}
-	entries, err := f.directory.readEntries(f.ctx, limit)
+	entries, err := readEntries(f.ctx, f.directory, limit)
 	if err == nil && limit > 0 && len(entries) == 0 {
 		return nil, io.EOF
 	}

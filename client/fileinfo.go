@@ -3,9 +3,9 @@ package client
 import (
 	"io/fs"
 	"path"
-	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -33,7 +33,7 @@ func newFileInfo(filePath string, attributes *namespacepb.Attributes) fs.FileInf
 
 func (i *fileInfo) Name() string       { return i.name }
 func (i *fileInfo) Size() int64        { return int64(i.attributes.Size) }
-func (i *fileInfo) Mode() fs.FileMode  { return decodeMode(i.attributes.Mode) }
+func (i *fileInfo) Mode() fs.FileMode  { return treeclient.DecodeMode(i.attributes.Mode) }
 func (i *fileInfo) ModTime() time.Time { return time.Unix(0, i.attributes.MtimeNs) }
 func (i *fileInfo) IsDir() bool        { return i.attributes.IsDirectory() }
 
@@ -47,38 +47,4 @@ func (i *fileInfo) Sys() any {
 		AccessTime:     time.Unix(0, i.attributes.AtimeNs),
 		ChangeTime:     time.Unix(0, i.attributes.CtimeNs),
 	}
-}
-
-var fileTypes = map[uint32]fs.FileMode{
-	syscall.S_IFDIR:  fs.ModeDir,
-	syscall.S_IFLNK:  fs.ModeSymlink,
-	syscall.S_IFIFO:  fs.ModeNamedPipe,
-	syscall.S_IFSOCK: fs.ModeSocket,
-	syscall.S_IFBLK:  fs.ModeDevice,
-	syscall.S_IFCHR:  fs.ModeDevice | fs.ModeCharDevice,
-}
-
-var specialBits = [...]struct {
-	posixBit uint32
-	modeBit  fs.FileMode
-}{{syscall.S_ISUID, fs.ModeSetuid}, {syscall.S_ISGID, fs.ModeSetgid}, {syscall.S_ISVTX, fs.ModeSticky}}
-
-func decodeMode(posixMode uint32) fs.FileMode {
-	mode := fs.FileMode(posixMode).Perm() | fileTypes[posixMode&syscall.S_IFMT]
-	for _, bits := range specialBits {
-		if posixMode&bits.posixBit != 0 {
-			mode |= bits.modeBit
-		}
-	}
-	return mode
-}
-
-func encodePermissions(mode fs.FileMode) uint32 {
-	posixMode := uint32(mode.Perm())
-	for _, bits := range specialBits {
-		if mode&bits.modeBit != 0 {
-			posixMode |= bits.posixBit
-		}
-	}
-	return posixMode
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
@@ -61,14 +63,14 @@ type Fragment struct {
 // Inspect returns the layout of the current version of path. For a regular file
 // it needs read permission, and asks the storage nodes which copies they have.
 func (c *Client) Inspect(ctx context.Context, path string) (*Layout, error) {
-	state, err := c.resolveCurrentState(ctx, path, noFollowLink)
-	if err == nil && isRegularFile(state) {
-		err = c.checkAccess(state, namespacepb.AccessRead)
+	state, err := c.tree.ResolveCurrentState(ctx, path, treeclient.NoFollowLink)
+	if err == nil && treeclient.IsRegularFile(state) {
+		err = c.tree.CheckAccess(state, namespacepb.AccessRead)
 	}
 	if err != nil {
-		return nil, wrapPathError("inspect", path, err)
+		return nil, treeclient.WrapPathError("inspect", path, err)
 	}
-	info, clusterMap := newFileInfo(path, state.Attributes), c.core.Control.GetMap()
+	info, clusterMap := newFileInfo(path, state.Attributes), c.tree.Core.Control.GetMap()
 	shard := clusterMap.GetShard(ids.Inode(state.Attributes.Inode).Slot())
 	layout := &Layout{
 		Attributes:       *info.Sys().(*Attributes),
@@ -79,21 +81,26 @@ func (c *Client) Inspect(ctx context.Context, path string) (*Layout, error) {
 		ShardReplicas:    clusterMap.GetReplicaAddresses(shard),
 		Version:          state.Version.GetNumber(),
 	}
-	locator := &replicaLocator{treeWalk: c.newTreeWalk(), unreachableNodes: make(map[string]bool)}
+	locator := &replicaLocator{
+		Walk:             c.tree.NewWalk(),
+		connections:      c.endpoint.Pool,
+		unreachableNodes: make(map[string]bool),
+	}
 	err = c.forEachExtentPage(ctx, state, func(page []*namespacepb.Extent) error {
 		extents, err := locator.locateExtents(ctx, page)
 		layout.Extents = append(layout.Extents, extents...)
 		return err
 	})
 	if err != nil {
-		return nil, wrapPathError("inspect", path, err)
+		return nil, treeclient.WrapPathError("inspect", path, err)
 	}
 	layout.UnreachableNodes = slices.Sorted(maps.Keys(locator.unreachableNodes))
 	return layout, nil
 }
 
 type replicaLocator struct {
-	*treeWalk
+	*treeclient.Walk
+	connections *rpc.Pool
 	// mu guards unreachableNodes and the Replicas and Fragments of the extents being located.
 	mu               sync.Mutex
 	unreachableNodes map[string]bool
@@ -103,7 +110,7 @@ type replicaLocator struct {
 func (l *replicaLocator) locateExtents(ctx context.Context, page []*namespacepb.Extent) ([]Extent, error) {
 	extents := make([]Extent, len(page))
 	indexesByNode := make(map[*placement.Node][]int)
-	clusterMap := l.client.core.Control.GetMap()
+	clusterMap := l.Client.Core.Control.GetMap()
 	for index, extent := range page {
 		extents[index] = Extent{
 			Offset:      int64(extent.Offset),
@@ -118,7 +125,7 @@ func (l *replicaLocator) locateExtents(ctx context.Context, page []*namespacepb.
 			}
 		}
 	}
-	err := l.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+	err := l.Pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		for node, indexes := range indexesByNode {
 			group.Go(func() error {
 				l.checkNode(ctx, node, indexes, page, extents)
@@ -145,7 +152,7 @@ func (l *replicaLocator) checkNode(
 	}
 	ctx, cancel := context.WithTimeout(ctx, replicaCheckTimeout)
 	defer cancel()
-	response, err := storagepb.Check.Call(ctx, l.client.endpoint.Pool, node.Address, request)
+	response, err := storagepb.Check.Call(ctx, l.connections, node.Address, request)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil || len(response.Replicas) != len(indexes) {

@@ -9,13 +9,9 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
-
-// maxOpenAttempts bounds the retries of an open whose version was replaced and
-// reclaimed before the client could protect it.
-const maxOpenAttempts = 4
 
 // Open opens a file or a directory for reading.
 func (c *Client) Open(ctx context.Context, path string) (*File, error) {
@@ -33,33 +29,33 @@ func (c *Client) Create(ctx context.Context, path string) (*File, error) {
 // ctx applies to all calls on the File.
 func (c *Client) OpenFile(ctx context.Context, path string, flags int, permissions fs.FileMode) (*File, error) {
 	if flags&os.O_SYNC != 0 {
-		return nil, wrapPathError("open", path, syscall.EINVAL)
+		return nil, treeclient.WrapPathError("open", path, syscall.EINVAL)
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		file, err := c.openPath(ctx, path, flags, permissions)
-		if !errors.Is(err, syscall.ESTALE) || attemptCount == maxOpenAttempts {
-			return file, wrapPathError("open", path, err)
+		if !errors.Is(err, syscall.ESTALE) || attemptCount == treeclient.MaxOpenAttempts {
+			return file, treeclient.WrapPathError("open", path, err)
 		}
 	}
 }
 
 func (c *Client) openPath(ctx context.Context, path string, flags int, permissions fs.FileMode) (*File, error) {
 	if flags&os.O_CREATE == 0 || path == "" {
-		state, err := c.resolvePath(ctx, path, followLink)
+		state, err := c.tree.ResolvePath(ctx, path, treeclient.FollowLink)
 		if err != nil {
 			return nil, err
 		}
 		return c.openState(ctx, path, state, flags, false)
 	}
 	isCreated := false
-	state, err := c.newPathWalk(path).walkToEnd(ctx, followLink,
-		func(ctx context.Context, entry entryName) (metaclient.State, error) {
+	state, err := c.tree.NewPathWalk(path).WalkToEnd(ctx, treeclient.FollowLink,
+		func(ctx context.Context, entry treeclient.EntryName) (metaclient.State, error) {
 			create := &namespacepb.Create{
-				Mode: syscall.S_IFREG | encodePermissions(permissions), OpenExisting: flags&os.O_EXCL == 0,
+				Mode: syscall.S_IFREG | treeclient.EncodePermissions(permissions), OpenExisting: flags&os.O_EXCL == 0,
 			}
-			result, err := c.createEntry(ctx, entry, create)
+			result, err := c.tree.CreateEntry(ctx, entry, create)
 			if errors.Is(err, syscall.EROFS) && flags&(syscall.O_ACCMODE|os.O_EXCL) == os.O_RDONLY {
-				if existing, err := c.lookupEntry(ctx, entry); err == nil {
+				if existing, err := c.tree.LookupEntry(ctx, entry); err == nil {
 					return existing, nil
 				}
 			}
@@ -75,44 +71,23 @@ func (c *Client) openPath(ctx context.Context, path string, flags int, permissio
 	return c.openState(ctx, path, state, flags, isCreated)
 }
 
-func getRequiredAccess(flags int) namespacepb.Access {
-	switch flags & syscall.O_ACCMODE {
-	case os.O_RDONLY:
-		return namespacepb.AccessRead
-	case os.O_WRONLY:
-		return namespacepb.AccessWrite
-	default:
-		return namespacepb.AccessRead | namespacepb.AccessWrite
-	}
-}
-
-// openState opens an inode. The creator of a file may open it whatever its mode.
+// OpenState opens an inode. The creator of a file may open it whatever its mode.
 func (c *Client) openState(
 	ctx context.Context, path string, state metaclient.State, flags int, isCreated bool,
 ) (*File, error) {
-	access := getRequiredAccess(flags)
-	isWritable := access&namespacepb.AccessWrite != 0
-	if err := checkRegularFile(state); err != nil && (isWritable || !state.IsDirectory()) {
-		return nil, err
-	}
-	if err := c.checkAccess(state, access); err != nil && !isCreated {
-		return nil, err
-	}
-	if !isWritable {
-		flags &^= os.O_TRUNC
-	}
-	request := openfile.OpenRequest{Actor: openfile.Actor{Caller: c.caller}, Flags: flags, IsCreator: isCreated}
-	handle, err := c.files.OpenState(ctx, state, request)
+	handle, err := c.tree.OpenHandle(ctx, state, flags, isCreated)
 	if err != nil {
 		return nil, err
 	}
 	file := &File{
 		ctx: ctx, client: c, path: path, inode: state.GetInode(), handle: handle,
-		access: access, isAppending: flags&os.O_APPEND != 0, lockOwner: rand.Uint64(),
+		access: treeclient.GetRequiredAccess(flags), isAppending: flags&os.O_APPEND != 0, lockOwner: rand.Uint64(),
 	}
 	file.lockWaitCtx, file.endLockWaits = context.WithCancel(ctx)
 	if state.IsDirectory() {
-		file.directory = &directoryReader{client: c, path: newTreePath(path), directory: file.inode}
+		file.directory = &treeclient.DirectoryReader{
+			Client: c.tree, Path: treeclient.NewPath(path), Directory: file.inode,
+		}
 	}
 	return file, nil
 }
@@ -126,11 +101,11 @@ func (c *Client) ReadFile(ctx context.Context, path string) ([]byte, error) {
 	defer file.Close()
 	var system syscall.Sysinfo_t
 	if err := syscall.Sysinfo(&system); err != nil {
-		return nil, wrapPathError("read", path, err)
+		return nil, treeclient.WrapPathError("read", path, err)
 	}
 	// A failed allocation would end the process.
 	if uint64(file.getSize()) > (system.Totalram+system.Totalswap)*uint64(system.Unit) {
-		return nil, wrapPathError("read", path, syscall.EFBIG)
+		return nil, treeclient.WrapPathError("read", path, syscall.EFBIG)
 	}
 	contents := make([]byte, file.getSize())
 	if _, err := file.ReadAt(contents, 0); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -22,11 +23,11 @@ func TestHistoryHidesVersionsFromUnknownDirectory(t *testing.T) {
 		admin.WriteFile(ctx, path, []byte("secret"), 0o644), admin.Chown(ctx, path, 1002, -1),
 		admin.WriteFile(ctx, path, []byte("redacted"), 0o644)))
 	defer func() { require.NoError(t, admin.RemoveAll(ctx, root)) }()
-	directory, directoryErr := admin.resolvePath(ctx, root, followLink)
-	file, err := admin.resolvePath(ctx, path, followLink)
+	directory, directoryErr := admin.tree.ResolvePath(ctx, root, treeclient.FollowLink)
+	file, err := admin.tree.ResolvePath(ctx, path, treeclient.FollowLink)
 	require.NoError(t, errors.Join(directoryErr, err))
 	// A client of release 0.4.0 sends no source directory.
-	_, err = admin.meta.Link(ctx, nil, &namespacepb.Link{
+	_, err = admin.tree.Meta.Link(ctx, nil, &namespacepb.Link{
 		Directory: directory.Attributes.Inode, Name: []byte("linked"),
 		Entry: &namespacepb.Entry{Inode: file.Attributes.Inode, Type: syscall.S_IFREG},
 	})

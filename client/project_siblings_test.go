@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/project"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -70,7 +72,7 @@ func checkProjectsAfterRenames(t *testing.T, projectPaths []string, choosePaths 
 			assert.Zero(t, countInodesOfOtherProjects(t, admin, root+path), "%s in round %d", path, round)
 		}
 		for _, path := range projectPaths {
-			project, err := admin.resolveCurrentState(ctx, root+path, followLink)
+			project, err := admin.tree.ResolveCurrentState(ctx, root+path, treeclient.FollowLink)
 			require.NoError(t, err)
 			assert.Equal(t, project.Attributes.Inode, project.Attributes.Project, "%s in round %d", path, round)
 			require.NoError(t, admin.RemoveQuota(ctx, root+path))
@@ -98,17 +100,44 @@ func createSubtrees(t *testing.T, admin *Client, root string) {
 
 // countInodesOfOtherProjects counts the descendants of path whose project differs from that of path.
 func countInodesOfOtherProjects(t *testing.T, admin *Client, path string) int64 {
-	root, err := admin.resolveProjectRoot(t.Context(), path)
+	root, err := project.ResolveProjectRoot(t.Context(), admin.tree, path)
 	require.NoError(t, err)
-	walk := admin.newTreeWalk()
+	walk := admin.tree.NewWalk()
 	var inodeCount atomic.Int64
-	var visitNode func(context.Context, treeNode) error
-	visitNode = func(ctx context.Context, node treeNode) error {
-		if node.state.Attributes.Project != root.state.Attributes.Project {
+	var visitNode func(context.Context, treeclient.Node) error
+	visitNode = func(ctx context.Context, node treeclient.Node) error {
+		if node.State.Attributes.Project != root.State.Attributes.Project {
 			inodeCount.Add(1)
 		}
-		return walk.visitChildren(ctx, node, visitNode)
+		return walk.VisitChildren(ctx, node, visitNode)
 	}
 	require.NoError(t, visitNode(t.Context(), root))
 	return inodeCount.Load()
+}
+
+func TestConsecutiveChangesDoNotStarveAnother(t *testing.T) {
+	admin, root, _ := createListedFile(t)
+	ctx, limit := t.Context(), QuotaAmount{Files: 100000}
+	createSubtrees(t, admin, root)
+	var changeCount atomic.Int64
+	var isFinished atomic.Bool
+	var changes errgroup.Group
+	changes.Go(func() (err error) {
+		for ; err == nil && !isFinished.Load(); changeCount.Add(2) {
+			err = errors.Join(admin.SetQuota(ctx, root+"/a", limit), admin.RemoveQuota(ctx, root+"/a"))
+		}
+		return err
+	})
+	defer func() {
+		isFinished.Store(true)
+		require.NoError(t, changes.Wait())
+	}()
+	for range 12 {
+		time.Sleep(project.MaxChangePollInterval)
+		startTime, startCount := time.Now(), changeCount.Load()
+		require.NoError(t, admin.SetQuota(ctx, root+"/b", limit))
+		// The duration alone is high on a loaded machine, and the count alone on a fast one.
+		duration, count := time.Since(startTime), changeCount.Load()-startCount
+		require.False(t, duration > 8*time.Second && count > 20, "waited %s, for %d changes", duration, count)
+	}
 }

@@ -10,8 +10,10 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/clone"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filecopy"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -19,7 +21,7 @@ import (
 type copySave struct {
 	filecopy.File
 	client *Client
-	entry  entryName
+	entry  treeclient.EntryName
 }
 
 // SaveCopy is for Vulcan's put command; other programs use Create. It resolves file.Path once and then
@@ -27,15 +29,15 @@ type copySave struct {
 // and keeps its owner and its history.
 func (c *Client) SaveCopy(ctx context.Context, file filecopy.File, contents io.Reader) (byteCount int64, err error) {
 	if file.Path == "" {
-		return 0, wrapPathError("save", file.Path, syscall.ENOENT)
+		return 0, treeclient.WrapPathError("save", file.Path, syscall.ENOENT)
 	}
 	save := copySave{File: file, client: c}
 	writeContents := func(output *File) (err error) {
 		byteCount, err = filecopy.CopyStream(output, contents)
 		return err
 	}
-	existing, err := c.newPathWalk(file.Path).walkToEnd(ctx, linkPolicy(file.IsArgument),
-		func(ctx context.Context, entry entryName) (metaclient.State, error) {
+	existing, err := c.tree.NewPathWalk(file.Path).WalkToEnd(ctx, treeclient.LinkPolicy(file.IsArgument),
+		func(ctx context.Context, entry treeclient.EntryName) (metaclient.State, error) {
 			save.entry = entry
 			return save.lookupExisting(ctx)
 		})
@@ -49,12 +51,12 @@ func (c *Client) SaveCopy(ctx context.Context, file filecopy.File, contents io.R
 	default:
 		err = save.overwriteFile(ctx, existing, writeContents)
 	}
-	return byteCount, wrapPathError("save", file.Path, err)
+	return byteCount, treeclient.WrapPathError("save", file.Path, err)
 }
 
 // lookupExisting returns the zero state if the entry does not exist.
 func (s *copySave) lookupExisting(ctx context.Context) (metaclient.State, error) {
-	state, err := s.client.lookupEntry(ctx, s.entry)
+	state, err := s.client.tree.LookupEntry(ctx, s.entry)
 	if errors.Is(err, syscall.ENOENT) {
 		return metaclient.State{}, nil
 	}
@@ -67,26 +69,26 @@ func (s *copySave) getModificationTimeNs() int64 {
 
 // checkReplaceable respects write protection, except on the user's own earlier copy of a read-only source.
 func (s *copySave) checkReplaceable(existing metaclient.State) error {
-	if existing.InodeState == nil || isSymlink(existing) {
+	if existing.InodeState == nil || treeclient.IsSymlink(existing) {
 		return nil
 	}
-	isEarlierCopy := !s.IsStream && s.Permissions&0o200 == 0 && existing.Attributes.Uid == s.client.caller.Uid &&
+	isEarlierCopy := !s.IsStream && s.Permissions&0o200 == 0 && existing.Attributes.Uid == s.client.tree.Caller.Uid &&
 		existing.Attributes.MtimeNs == s.getModificationTimeNs()
-	if err := checkRegularFile(existing); err != nil || isEarlierCopy {
+	if err := treeclient.CheckRegularFile(existing); err != nil || isEarlierCopy {
 		return err
 	}
-	return s.client.checkAccess(existing, namespacepb.AccessWrite)
+	return s.client.tree.CheckAccess(existing, namespacepb.AccessWrite)
 }
 
 // needsNewInode reports whether a write to existing is impossible, or would change another path.
 func (s *copySave) needsNewInode(existing metaclient.State) bool {
 	switch {
-	case !isRegularFile(existing):
+	case !treeclient.IsRegularFile(existing):
 		return true
 	case existing.Attributes.LinkCount > 1:
 		return !s.IsArgument
 	default:
-		return s.client.checkAccess(existing, namespacepb.AccessWrite) != nil
+		return s.client.tree.CheckAccess(existing, namespacepb.AccessWrite) != nil
 	}
 }
 
@@ -97,13 +99,13 @@ func (s *copySave) describeCopy(directory *namespacepb.Attributes, uid, gid uint
 	switch {
 	case s.IsStream, permissions == restricted, gid == s.GID:
 	case directory.Mode&syscall.S_ISGID != 0 && gid == directory.Gid:
-	case s.client.caller.ToCredentials().MayChown(file, uid, s.GID):
+	case s.client.tree.Caller.ToCredentials().MayChown(file, uid, s.GID):
 		file.GID = s.GID
 	default:
 		permissions = restricted
 	}
-	create := &namespacepb.Create{Mode: syscall.S_IFREG | encodePermissions(permissions)}
-	inherited := s.client.caller.DescribeNewFile(directory, create)
+	create := &namespacepb.Create{Mode: syscall.S_IFREG | treeclient.EncodePermissions(permissions)}
+	inherited := s.client.tree.Caller.DescribeNewFile(directory, create)
 	file.Mode, file.ACL = inherited.Mode, inherited.ACL
 	return file
 }
@@ -111,18 +113,20 @@ func (s *copySave) describeCopy(directory *namespacepb.Attributes, uid, gid uint
 // saveNewFile gives the file its name only when it is complete, so a failure has no final name to remove.
 func (s *copySave) saveNewFile(ctx context.Context, replaced metaclient.State, writeContents func(*File) error) error {
 	c := s.client
-	directory, err := c.meta.GetDirectoryPermissions(ctx, s.entry.directory)
+	directory, err := c.tree.Meta.GetDirectoryPermissions(ctx, s.entry.Directory)
 	if err != nil {
 		return err
 	}
 	create := &namespacepb.Create{Mode: syscall.S_IFREG | 0o600, IsCopy: true}
-	entry, isRenamed := entryName{s.entry.directory, namespacepb.NewTemporaryName()}, false
+	entry, isRenamed := treeclient.EntryName{Directory: s.entry.Directory, Name: namespacepb.NewTemporaryName()}, false
 	defer func() {
 		if !isRenamed {
-			_ = c.removeEntry(context.WithoutCancel(ctx), entry, false) // A failure only leaves the temporary name.
+			_ = c.tree.RemoveEntry(
+				context.WithoutCancel(ctx), entry, false,
+			) // A failure only leaves the temporary name.
 		}
 	}()
-	result, err := c.createEntry(ctx, entry, create)
+	result, err := c.tree.CreateEntry(ctx, entry, create)
 	if err != nil {
 		return err
 	}
@@ -139,7 +143,7 @@ func (s *copySave) saveNewFile(ctx context.Context, replaced metaclient.State, w
 		present := created.Attributes.ToFile()
 		final := s.describeCopy(directory.Attributes, present.UID, present.GID)
 		allowed := posix.File{Mode: syscall.S_IRWXG}
-		if isRegularFile(replaced) && !s.IsReadableByAll() {
+		if treeclient.IsRegularFile(replaced) && !s.IsReadableByAll() {
 			allowed = s.readAllowedPermissions(ctx, replaced)
 			final = final.KeepACLRestrictions(allowed)
 		}
@@ -148,7 +152,7 @@ func (s *copySave) saveNewFile(ctx context.Context, replaced metaclient.State, w
 	if err != nil {
 		return err
 	}
-	if err = c.renameEntry(ctx, entry, s.entry, false); errors.Is(err, syscall.EEXIST) {
+	if err = c.tree.RenameEntry(ctx, entry, s.entry, false); errors.Is(err, syscall.EEXIST) {
 		existing, lookupErr := s.lookupExisting(ctx)
 		if err := cmp.Or(lookupErr, s.checkReplaceable(existing)); err != nil {
 			return err
@@ -160,7 +164,7 @@ func (s *copySave) saveNewFile(ctx context.Context, replaced metaclient.State, w
 				return err
 			})
 		}
-		err = c.renameEntry(ctx, entry, s.entry, true)
+		err = c.tree.RenameEntry(ctx, entry, s.entry, true)
 	}
 	isRenamed = err == nil
 	return err
@@ -170,9 +174,9 @@ func (s *copySave) overwriteFile(
 	ctx context.Context, existing metaclient.State, writeContents func(*File) error,
 ) error {
 	var output *File
-	node := treeNode{entry: s.entry, state: existing}
-	err := s.client.retryWhileReclaimed(ctx, node, func(node treeNode) (err error) {
-		output, err = s.client.openState(ctx, s.Path, node.state, os.O_WRONLY|os.O_TRUNC, false)
+	node := treeclient.Node{Entry: s.entry, State: existing}
+	err := s.client.tree.RetryWhileReclaimed(ctx, node, func(node treeclient.Node) (err error) {
+		output, err = s.client.openState(ctx, s.Path, node.State, os.O_WRONLY|os.O_TRUNC, false)
 		return err
 	})
 	if err != nil {
@@ -192,8 +196,8 @@ func (s *copySave) overwriteFile(
 // so that neither its old contents nor its new ones gain a reader.
 func (s *copySave) closeWithAttributes(ctx context.Context, output *File) error {
 	c := s.client
-	directory, directoryErr := c.meta.GetDirectoryPermissions(ctx, s.entry.directory)
-	existing, err := c.meta.GetState(ctx, output.inode)
+	directory, directoryErr := c.tree.Meta.GetDirectoryPermissions(ctx, s.entry.Directory)
+	existing, err := c.tree.Meta.GetState(ctx, output.inode)
 	if err := cmp.Or(directoryErr, err); err != nil {
 		return err
 	}
@@ -203,7 +207,7 @@ func (s *copySave) closeWithAttributes(ctx context.Context, output *File) error 
 		// Everyone can read the source, so the file keeps its ACL and its readers.
 		final.ACL, final.Mode = present.ACL, final.Mode|present.Mode&0o044
 	}
-	if !c.isOwnerOrRoot(existing) {
+	if !c.tree.IsOwnerOrRoot(existing) {
 		if present.RestrictReaders(final).Mode != present.Mode {
 			return fmt.Errorf("%w: the file has another owner, and more readers than the source", syscall.EPERM)
 		}
@@ -215,7 +219,7 @@ func (s *copySave) closeWithAttributes(ctx context.Context, output *File) error 
 	} else if final.Mode&^allowed.Mode&syscall.S_IWGRP != 0 {
 		final.ACL = final.ACL.RevokeNamedAccess(posix.Write) // The present mask withholds it.
 	}
-	if err := c.restrictReaders(ctx, final, existing); err != nil {
+	if err := clone.RestrictReaders(ctx, c.tree, final, existing); err != nil {
 		return err
 	}
 	if err := output.Close(); err != nil {
@@ -228,7 +232,7 @@ func (s *copySave) closeWithAttributes(ctx context.Context, output *File) error 
 func (s *copySave) readAllowedPermissions(ctx context.Context, existing metaclient.State) posix.File {
 	var record []byte
 	if mayHaveMaskRecord(existing) {
-		record, _ = s.client.meta.GetXattr(ctx, s.client.caller, existing.GetInode(), filecopy.MaskXattr)
+		record, _ = s.client.tree.Meta.GetXattr(ctx, s.client.tree.Caller, existing.GetInode(), filecopy.MaskXattr)
 	}
 	return filecopy.ApplyMaskRecord(existing.Attributes.ToFile(), record)
 }
@@ -242,17 +246,17 @@ func (s *copySave) finishAttributes(
 ) error {
 	if record := filecopy.EncodeMaskRecord(final, allowedMode); record != nil || mayHaveMaskRecord(state) {
 		// A failure, as at the limit of a quota, only makes the next copy keep this mask.
-		_, _ = s.client.meta.SetXattr(ctx, s.client.caller, &namespacepb.SetXattr{
+		_, _ = s.client.tree.Meta.SetXattr(ctx, s.client.tree.Caller, &namespacepb.SetXattr{
 			Inode: state.Attributes.Inode, Name: []byte(filecopy.MaskXattr), Value: record, Remove: record == nil,
 		})
 	}
-	changes := describeModeAndACL(final)
+	changes := clone.DescribeModeAndACL(final)
 	if final.GID != state.Attributes.Gid {
 		changes.Gid = &final.GID
 	}
 	if !s.IsStream {
 		changes.MtimeNs = new(s.getModificationTimeNs())
 	}
-	_, err := s.client.meta.SetAttributes(ctx, s.client.caller, state.GetInode(), changes)
+	_, err := s.client.tree.Meta.SetAttributes(ctx, s.client.tree.Caller, state.GetInode(), changes)
 	return err
 }

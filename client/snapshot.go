@@ -13,7 +13,9 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/project"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
@@ -55,10 +57,10 @@ type SnapshotOptions struct {
 func (c *Client) CreateSnapshot(ctx context.Context, path, name string, options SnapshotOptions) (Snapshot, error) {
 	root, err := c.resolveOwnedDirectory(ctx, path)
 	seriesPath := pathpkg.Join("/", path)
-	if err == nil && c.isMountCall {
+	if err == nil && c.tree.IsMountCall {
 		unconfined := c.WithUser(User{})
-		unconfined.root = pathRoot{inode: ids.RootInode}
-		seriesPath, err = unconfined.findDirectoryPath(ctx, root.state.GetInode())
+		unconfined.tree.Root = treeclient.Root{Inode: ids.RootInode}
+		seriesPath, err = unconfined.tree.FindDirectoryPath(ctx, root.State.GetInode())
 	}
 	if err == nil {
 		// A former directory at path may have the name.
@@ -69,49 +71,49 @@ func (c *Client) CreateSnapshot(ctx context.Context, path, name string, options 
 		}
 	}
 	if err != nil {
-		return Snapshot{}, wrapPathError("snapshot", path, err)
+		return Snapshot{}, treeclient.WrapPathError("snapshot", path, err)
 	}
-	directory := root.state.Attributes.Inode
-	record, err := snapshot.NewStore(c.core).CreateSnapshot(ctx, snapshot.Request{
+	directory := root.State.Attributes.Inode
+	record, err := snapshot.NewStore(c.tree.Core).CreateSnapshot(ctx, snapshot.Request{
 		Directory: directory, Path: seriesPath, Name: name,
 		IsShared: options.IsShared, ReportProgress: options.ReportProgress,
 	})
 	if err != nil {
-		return Snapshot{}, wrapPathError("snapshot", path, err)
+		return Snapshot{}, treeclient.WrapPathError("snapshot", path, err)
 	}
 	return newSnapshot(directory, record), nil
 }
 
 // resolveOwnedDirectory returns EPERM unless the user owns the directory at path, or is root.
-func (c *Client) resolveOwnedDirectory(ctx context.Context, path string) (treeNode, error) {
-	root, err := c.resolveProjectRoot(ctx, path)
-	if err != nil || c.caller.Uid == 0 {
+func (c *Client) resolveOwnedDirectory(ctx context.Context, path string) (treeclient.Node, error) {
+	root, err := project.ResolveProjectRoot(ctx, c.tree, path)
+	if err != nil || c.tree.Caller.Uid == 0 {
 		return root, err
 	}
-	if owner := root.state.Attributes.Uid; owner != c.caller.Uid {
+	if owner := root.State.Attributes.Uid; owner != c.tree.Caller.Uid {
 		return root, fmt.Errorf("%w: the directory belongs to user %d, not to user %d",
-			syscall.EPERM, owner, c.caller.Uid)
+			syscall.EPERM, owner, c.tree.Caller.Uid)
 	}
-	return root, c.caller.CheckAccess(root.state.Attributes, namespacepb.AccessExecute)
+	return root, c.tree.Caller.CheckAccess(root.State.Attributes, namespacepb.AccessExecute)
 }
 
 // listSeries returns the series of the directory at path. For root, those of former directories at path follow.
 func (c *Client) listSeries(ctx context.Context, path string) (found []*snapshotpb.Series, _ error) {
-	root, resolveErr := c.resolveProjectRoot(ctx, path)
+	root, resolveErr := project.ResolveProjectRoot(ctx, c.tree, path)
 	var directory uint64
 	if resolveErr == nil {
-		directory = root.state.Attributes.Inode
-		series, err := snapshot.NewStore(c.core).ReadSeries(ctx, directory)
+		directory = root.State.Attributes.Inode
+		series, err := snapshot.NewStore(c.tree.Core).ReadSeries(ctx, directory)
 		if err != nil {
 			return nil, err
 		}
 		found = append(found, series)
 	}
 	isAbsent := errors.Is(resolveErr, syscall.ENOENT) || errors.Is(resolveErr, syscall.ENOTDIR)
-	if c.caller.Uid != 0 || c.isMountCall || resolveErr != nil && !isAbsent {
+	if c.tree.Caller.Uid != 0 || c.tree.IsMountCall || resolveErr != nil && !isAbsent {
 		return found, resolveErr
 	}
-	all, err := snapshottree.ListAllSeries(ctx, c.core.Control)
+	all, err := snapshottree.ListAllSeries(ctx, c.tree.Core.Control)
 	for _, series := range all {
 		if series.Directory != directory && string(series.Path) == pathpkg.Join("/", path) {
 			found = append(found, series)
@@ -127,13 +129,13 @@ func (c *Client) listSeries(ctx context.Context, path string) (found []*snapshot
 func (c *Client) ListSnapshots(ctx context.Context, path string) ([]Snapshot, error) {
 	found, err := c.listSeries(ctx, path)
 	if err != nil {
-		return nil, wrapPathError("snapshot", path, err)
+		return nil, treeclient.WrapPathError("snapshot", path, err)
 	}
 	snapshots := []Snapshot{}
 	for _, series := range found {
-		records, err := snapshot.NewStore(c.core).ListAccessible(ctx, c.caller, series)
+		records, err := snapshot.NewStore(c.tree.Core).ListAccessible(ctx, c.tree.Caller, series)
 		if err != nil {
-			return nil, wrapPathError("snapshot", path, err)
+			return nil, treeclient.WrapPathError("snapshot", path, err)
 		}
 		for _, record := range records {
 			snapshots = append(snapshots, newSnapshot(series.Directory, record))
@@ -151,24 +153,24 @@ func (c *Client) findSnapshot(ctx context.Context, path, name string) (Snapshot,
 			return listed, nil
 		}
 	}
-	absent := fmt.Errorf("no snapshot %q is accessible to user %d: %w", name, c.caller.Uid, syscall.ENOENT)
-	return Snapshot{}, wrapPathError("snapshot", path, cmp.Or(err, absent))
+	absent := fmt.Errorf("no snapshot %q is accessible to user %d: %w", name, c.tree.Caller.Uid, syscall.ENOENT)
+	return Snapshot{}, treeclient.WrapPathError("snapshot", path, cmp.Or(err, absent))
 }
 
 // DeleteSnapshot removes a snapshot and releases its blocks. The user must own the directory, or be root.
 // Only root, with credentials, may delete a scheduled snapshot.
 func (c *Client) DeleteSnapshot(ctx context.Context, path, name string) error {
 	found, err := c.findSnapshot(ctx, path, name)
-	if err == nil && c.caller.Uid != 0 {
+	if err == nil && c.tree.Caller.Uid != 0 {
 		_, err = c.resolveOwnedDirectory(ctx, path)
 	}
-	if err == nil && found.IsScheduled && (c.caller.Uid != 0 || c.isMountCall) {
+	if err == nil && found.IsScheduled && (c.tree.Caller.Uid != 0 || c.tree.IsMountCall) {
 		err = fmt.Errorf("%w: only an administrator may delete the scheduled snapshot %q", syscall.EPERM, name)
 	}
 	if err == nil {
-		err = snapshot.NewStore(c.core).DeleteSnapshots(ctx, found.Series, name)
+		err = snapshot.NewStore(c.tree.Core).DeleteSnapshots(ctx, found.Series, name)
 	}
-	return wrapPathError("snapshot", path, err)
+	return treeclient.WrapPathError("snapshot", path, err)
 }
 
 // SnapshotChange is one difference between two snapshots.
@@ -182,9 +184,10 @@ func (c *Client) DiffSnapshots(
 	newer, newErr := c.findSnapshot(ctx, path, newName)
 	err := cmp.Or(oldErr, newErr)
 	if err == nil {
-		err = snapshot.NewStore(c.core).CompareTrees(ctx, c.caller, ".", older.record.Root, newer.record.Root, report)
+		err = snapshot.NewStore(c.tree.Core).
+			CompareTrees(ctx, c.tree.Caller, ".", older.record.Root, newer.record.Root, report)
 	}
-	return wrapPathError("snapshot", path, err)
+	return treeclient.WrapPathError("snapshot", path, err)
 }
 
 // SnapshotSchedule makes RunSnapshotSchedules keep one snapshot for each of the last RetainedCount intervals in
@@ -204,7 +207,7 @@ func (c *Client) SetSnapshotSchedule(ctx context.Context, path string, schedule 
 			err = fmt.Errorf("%w: the interval is %s and the count is %d, expected at least 1s and 1",
 				syscall.EINVAL, schedule.Interval, schedule.RetainedCount)
 		} else {
-			_, err = c.resolveProjectRoot(ctx, path)
+			_, err = project.ResolveProjectRoot(ctx, c.tree, path)
 		}
 	}
 	record := &snapshotpb.Schedule{
@@ -213,10 +216,10 @@ func (c *Client) SetSnapshotSchedule(ctx context.Context, path string, schedule 
 	}
 	for _, series := range found {
 		if err == nil {
-			err = snapshot.NewStore(c.core).SetSchedule(ctx, series.Directory, pathpkg.Join("/", path), record)
+			err = snapshot.NewStore(c.tree.Core).SetSchedule(ctx, series.Directory, pathpkg.Join("/", path), record)
 		}
 	}
-	return wrapPathError("snapshot", path, err)
+	return treeclient.WrapPathError("snapshot", path, err)
 }
 
 // SnapshotRunResult counts what RunSnapshotSchedules did.
@@ -225,5 +228,5 @@ type SnapshotRunResult = snapshot.RunResult
 // RunSnapshotSchedules creates the snapshots that are due, and deletes the expired ones.
 // It needs an administrator's credentials.
 func (c *Client) RunSnapshotSchedules(ctx context.Context) (SnapshotRunResult, error) {
-	return snapshot.NewStore(c.core).RunSchedules(ctx)
+	return snapshot.NewStore(c.tree.Core).RunSchedules(ctx)
 }

@@ -8,8 +8,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/clone"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
@@ -17,9 +19,9 @@ import (
 // WithCopyProgress returns a client that shares c's session, and whose restores of snapshots call report,
 // concurrently, after each file and directory.
 func (c *Client) WithCopyProgress(report func(CopyResult)) *Client {
-	derived := *c
+	derived := c.derive()
 	derived.reportCopyProgress = report
-	return &derived
+	return derived
 }
 
 // RestoreSnapshot copies a snapshot of path to destination, which must not exist, by the rules of Clone.
@@ -29,34 +31,41 @@ func (c *Client) RestoreSnapshot(ctx context.Context, path, name, destination st
 	if err != nil {
 		return CopyResult{}, err
 	}
-	return c.restoreSnapshotFrom(ctx, snapshot.NewStore(c.core).GetSource(), found.record, destination)
+	return c.restoreSnapshotFrom(ctx, snapshot.NewStore(c.tree.Core).GetSource(), found.record, destination)
 }
 
 func (c *Client) restoreSnapshotFrom(
 	ctx context.Context, source snapshot.Source, record *snapshotpb.Snapshot, destination string,
 ) (CopyResult, error) {
-	entry, err := c.resolveNewEntryName(ctx, destination, true)
+	entry, err := c.tree.ResolveNewEntryName(ctx, destination, true)
 	if err != nil {
-		return CopyResult{}, wrapPathError("restore", destination, err)
+		return CopyResult{}, treeclient.WrapPathError("restore", destination, err)
 	}
-	copier := snapshotCopy{treeCopy: c.newTreeCopy(), source: source, tasks: forkjoin.NewPool(c.parallelism)}
-	err = copier.publishEntry(ctx, entry, func(temporary entryName) error {
-		return copier.copyEntry(ctx, record.Root, treeNode{path: newTreePath(destination), entry: temporary})
+	copier := c.newSnapshotCopy(source)
+	err = copier.PublishEntry(ctx, entry, func(temporary treeclient.EntryName) error {
+		return copier.copyEntry(
+			ctx, record.Root, treeclient.Node{Path: treeclient.NewPath(destination), Entry: temporary},
+		)
 	})
-	result := copier.getResult()
+	result := copier.GetResult()
 	result.Instant = time.Unix(0, record.TimeNs)
-	return result, wrapPathError("restore", destination, err)
+	return result, treeclient.WrapPathError("restore", destination, err)
 }
 
 // snapshotCopy is one restore of a snapshot.
 type snapshotCopy struct {
-	*treeCopy
+	*clone.Copier
 	source snapshot.Source
 	tasks  *forkjoin.Pool
+	api    *Client
 }
 
-func (s snapshotCopy) copyEntry(ctx context.Context, entry *snapshotpb.Entry, destination treeNode) (err error) {
-	if err := entry.CheckReadable(s.client.caller); err != nil {
+func (c *Client) newSnapshotCopy(source snapshot.Source) snapshotCopy {
+	return snapshotCopy{clone.NewCopier(c.tree), source, forkjoin.NewPool(c.tree.Parallelism), c}
+}
+
+func (s snapshotCopy) copyEntry(ctx context.Context, entry *snapshotpb.Entry, destination treeclient.Node) (err error) {
+	if err := entry.CheckReadable(s.Client.Caller); err != nil {
 		return err
 	}
 	create := &namespacepb.Create{
@@ -65,35 +74,37 @@ func (s snapshotCopy) copyEntry(ctx context.Context, entry *snapshotpb.Entry, de
 	if entry.Mode&syscall.S_IFMT == syscall.S_IFLNK {
 		create.Mode = entry.Mode
 	}
-	if destination.state, err = s.createInode(ctx, destination.entry, create); err != nil {
+	if destination.State, err = s.CreateInode(ctx, destination.Entry, create); err != nil {
 		return err
 	}
 	if entry.IsDirectory() {
-		s.directoryCount.Add(1)
+		s.DirectoryCount.Add(1)
 		err = s.copyChildren(ctx, entry, destination)
 	} else {
-		s.fileCount.Add(1)
-		s.byteCount.Add(int64(entry.Size))
-		store := snapshot.NewStore(s.client.core)
-		err = store.RestoreContents(ctx, s.source, s.tasks, entry, destination.state.GetInode())
+		s.FileCount.Add(1)
+		s.ByteCount.Add(int64(entry.Size))
+		store := snapshot.NewStore(s.Client.Core)
+		err = store.RestoreContents(ctx, s.source, s.tasks, entry, destination.State.GetInode())
 	}
 	if err != nil {
 		return err
 	}
-	if report := s.client.reportCopyProgress; report != nil {
-		report(s.getResult())
+	if report := s.api.reportCopyProgress; report != nil {
+		report(s.GetResult())
 	}
-	return s.copyStoredAttributes(ctx, entry, destination.state)
+	return s.copyStoredAttributes(ctx, entry, destination.State)
 }
 
-func (s snapshotCopy) copyChildren(ctx context.Context, directory *snapshotpb.Entry, destination treeNode) error {
+func (s snapshotCopy) copyChildren(
+	ctx context.Context, directory *snapshotpb.Entry, destination treeclient.Node,
+) error {
 	return s.tasks.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		for entry, err := range snapshottree.Entries.ReadItems(ctx, s.source.ReadNode, directory, nil) {
 			if err != nil {
 				return err
 			}
-			child := destination.getChild(string(entry.Name))
-			group.Go(func() error { return child.path.wrapError("restore", s.copyEntry(ctx, entry, child)) })
+			child := destination.GetChild(string(entry.Name))
+			group.Go(func() error { return child.Path.WrapError("restore", s.copyEntry(ctx, entry, child)) })
 		}
 		return nil
 	})
@@ -102,7 +113,7 @@ func (s snapshotCopy) copyChildren(ctx context.Context, directory *snapshotpb.En
 func (s snapshotCopy) copyStoredAttributes(
 	ctx context.Context, entry *snapshotpb.Entry, destination metaclient.State,
 ) error {
-	meta, caller := s.client.meta, s.client.caller
+	meta, caller := s.Client.Meta, s.Client.Caller
 	for xattr, err := range snapshottree.Xattrs.ReadItems(ctx, s.source.ReadNode, entry, nil) {
 		if err == nil && posix.IsUserXattr(string(xattr.Name)) {
 			_, err = meta.SetXattr(ctx, caller, &namespacepb.SetXattr{
@@ -114,7 +125,7 @@ func (s snapshotCopy) copyStoredAttributes(
 		}
 	}
 	stored := metaclient.State{InodeState: &namespacepb.InodeState{Attributes: entry.ToAttributes()}}
-	changes := s.client.describeCopyPermissions(treeNode{state: stored}, destination)
+	changes := clone.DescribeCopyPermissions(s.Client, treeclient.Node{State: stored}, destination)
 	changes.MtimeNs = &entry.MtimeNs
 	_, err := meta.SetAttributes(ctx, caller, destination.GetInode(), changes)
 	return err

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -27,19 +28,20 @@ type Usage struct {
 // DiskUsage measures the current versions under path, in parallel. It takes
 // about 20 bytes of memory per distinct block.
 func (c *Client) DiskUsage(ctx context.Context, path string) (Usage, error) {
-	state, err := c.resolvePath(ctx, path, noFollowLink)
+	state, err := c.tree.ResolvePath(ctx, path, treeclient.NoFollowLink)
 	if err != nil {
-		return Usage{}, wrapPathError("du", path, err)
+		return Usage{}, treeclient.WrapPathError("du", path, err)
 	}
-	counter := &usageCounter{treeWalk: c.newTreeWalk()}
+	counter := &usageCounter{Walk: c.tree.NewWalk(), api: c}
 	counter.mu.linkedInodes = make(map[uint64]struct{})
 	counter.mu.hashPrefixes = make(map[[8]byte]struct{})
-	err = counter.countTree(ctx, treeNode{path: newTreePath(path), state: state})
+	err = counter.countTree(ctx, treeclient.Node{Path: treeclient.NewPath(path), State: state})
 	return counter.mu.usage, err
 }
 
 type usageCounter struct {
-	*treeWalk
+	*treeclient.Walk
+	api *Client
 
 	mu struct {
 		sync.Mutex
@@ -50,19 +52,19 @@ type usageCounter struct {
 	}
 }
 
-func (u *usageCounter) countTree(ctx context.Context, node treeNode) error {
+func (u *usageCounter) countTree(ctx context.Context, node treeclient.Node) error {
 	var err error
-	if isNew := u.countInode(node.state); isNew && isRegularFile(node.state) {
-		err = u.client.retryWhileReclaimed(ctx, node, func(current treeNode) error {
-			return u.client.forEachExtentPage(ctx, current.state, u.countBlocks)
+	if isNew := u.countInode(node.State); isNew && treeclient.IsRegularFile(node.State) {
+		err = u.Client.RetryWhileReclaimed(ctx, node, func(current treeclient.Node) error {
+			return u.api.forEachExtentPage(ctx, current.State, u.countBlocks)
 		})
 	} else {
-		err = u.visitChildren(ctx, node, u.countTree)
+		err = u.VisitChildren(ctx, node, u.countTree)
 	}
 	if errors.Is(err, syscall.ENOENT) {
 		return nil // Removed during the walk.
 	}
-	return node.path.wrapError("du", err)
+	return node.Path.WrapError("du", err)
 }
 
 // countInode reports whether the inode had not been counted yet.
@@ -74,10 +76,10 @@ func (u *usageCounter) countInode(state metaclient.State) bool {
 		usage.DirectoryCount++
 		return true
 	}
-	if attributes.LinkCount > 1 && !addToSet(u.mu.linkedInodes, attributes.Inode) {
+	if attributes.LinkCount > 1 && !treeclient.AddToSet(u.mu.linkedInodes, attributes.Inode) {
 		return false
 	}
-	if usage.FileCount++; isRegularFile(state) {
+	if usage.FileCount++; treeclient.IsRegularFile(state) {
 		usage.LogicalBytes += int64(attributes.Size)
 		usage.AllocatedBytes += int64(attributes.AllocatedBytes)
 	}
@@ -88,18 +90,11 @@ func (u *usageCounter) countBlocks(extents []*namespacepb.Extent) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, extent := range extents {
-		if addToSet(u.mu.hashPrefixes, [8]byte(extent.Hash)) {
+		if treeclient.AddToSet(u.mu.hashPrefixes, [8]byte(extent.Hash)) {
 			u.mu.usage.DeduplicatedBytes += int64(extent.BlockLength)
 		}
 	}
 	return nil
-}
-
-// addToSet reports whether element was absent.
-func addToSet[Element comparable](set map[Element]struct{}, element Element) bool {
-	previousCount := len(set)
-	set[element] = struct{}{}
-	return len(set) > previousCount
 }
 
 // forEachExtentPage visits the block list of the version in state, in order.
@@ -112,7 +107,7 @@ func (c *Client) forEachExtentPage(
 		if err := visit(extents); err != nil || offset >= version.GetSize() {
 			return err
 		}
-		page, err := c.meta.ReadExtents(ctx, &namespacepb.ReadExtentsRequest{
+		page, err := c.tree.Meta.ReadExtents(ctx, &namespacepb.ReadExtentsRequest{
 			Inode: state.Attributes.Inode, Version: version.Number, Offset: offset,
 		})
 		if err != nil {

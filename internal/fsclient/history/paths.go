@@ -1,4 +1,4 @@
-package client
+package history
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -26,7 +27,7 @@ func (p period) hasEnded() bool {
 
 // pathEntry is an entry that the last component of a path names, or has named.
 type pathEntry struct {
-	pastEntry
+	Entry
 	// period.start is when the ancestors had all got their names. period.end is when the entry or one of
 	// them lost its name, which for the entry can be before period.start.
 	period
@@ -34,40 +35,42 @@ type pathEntry struct {
 
 // pathEntrySearch follows a path through every retained directory that its ancestors have named.
 type pathEntrySearch struct {
-	checker *pastAccessChecker
+	checker *AccessChecker
 	// visitedPaths has pairs of a directory and the rest of the path.
-	visitedPaths map[entryName]struct{}
+	visitedPaths map[treeclient.EntryName]struct{}
 	entries      []pathEntry
 	// lookupErr is the first errno, other than ENOENT, that ended a branch of the search.
 	lookupErr error
 }
 
-func (s *pathEntrySearch) visitPath(ctx context.Context, walk pathWalk, ancestors period) error {
-	for len(walk.components) > 0 && (entryName{name: walk.components[0]}).isDot() {
-		walk.stepOverDot(walk.components[0])
-		walk.components = walk.components[1:]
+func (s *pathEntrySearch) visitPath(ctx context.Context, walk treeclient.PathWalk, ancestors period) error {
+	for len(walk.Components) > 0 && (treeclient.EntryName{Name: walk.Components[0]}).IsDot() {
+		walk.StepOverDot(walk.Components[0])
+		walk.Components = walk.Components[1:]
 	}
-	directory, rest := walk.getDirectory(), strings.Join(walk.components, "/")
+	directory, rest := walk.GetDirectory(), strings.Join(walk.Components, "/")
 	// A directory that returned to the path is visited again for the entries that it had in each earlier period.
-	isRepeated := !addToSet(s.visitedPaths, entryName{directory, rest})
+	isRepeated := !treeclient.AddToSet(s.visitedPaths, treeclient.EntryName{Directory: directory, Name: rest})
 	if rest == "" || isRepeated && !ancestors.start.Before(ancestors.end) {
 		return nil
 	}
-	history, err := walk.client.readNameHistory(ctx, entryName{directory, walk.components[0]}, namespacepb.Instant{})
+	history, err := readNameHistory(
+		ctx, walk.Client, treeclient.EntryName{Directory: directory, Name: walk.Components[0]}, namespacepb.Instant{},
+	)
 	if err != nil {
 		return err
 	}
-	spans := slices.DeleteFunc(history.listSpans(), func(span *namespacepb.NameSpan) bool {
+	spans := slices.DeleteFunc(history.ListSpans(), func(span *namespacepb.NameSpan) bool {
 		return !span.GetStart().Before(ancestors.end) ||
 			isRepeated && span.EndNs != 0 && !ancestors.start.Before(span.GetEnd())
 	})
 	for index, span := range slices.Backward(spans) {
-		entry := pathEntry{pastEntry{directory, span}, ancestors}
+		entry := pathEntry{Entry{directory, span}, ancestors}
 		if span.EndNs != 0 && span.GetEnd().Before(entry.end) {
 			entry.end = span.GetEnd()
 		}
 		switch {
-		case len(walk.components) == 1:
+		case len(walk.Components) == 1:
 			s.entries = append(s.entries, entry)
 		// The file behind a replaced symbolic link is no earlier revision of the file behind its successor.
 		case span.Entry.IsDirectory(), span.Entry.Type == syscall.S_IFLNK && index == len(spans)-1:
@@ -93,26 +96,26 @@ func (s *pathEntrySearch) filterLookupError(err error) error {
 }
 
 // visitAncestor continues walk in the directory or at the symbolic link of entry.
-func (s *pathEntrySearch) visitAncestor(ctx context.Context, walk pathWalk, entry pathEntry) (err error) {
+func (s *pathEntrySearch) visitAncestor(ctx context.Context, walk treeclient.PathWalk, entry pathEntry) (err error) {
 	var state metaclient.State
 	switch {
 	case entry.hasEnded():
-		state, err = s.checker.readPastState(ctx, entry.pastEntry, entry.end.GetPrevious(), 0, 0)
+		state, err = s.checker.ReadPastState(ctx, entry.Entry, entry.end.GetPrevious(), 0, 0)
 		if errors.Is(err, syscall.EACCES) {
 			return nil
 		}
-	case entry.span.Entry.IsDirectory():
-		s.checker.recordDirectoryName(entry.pastEntry)
+	case entry.Span.Entry.IsDirectory():
+		s.checker.recordDirectoryName(entry.Entry)
 	default:
-		state, err = walk.client.meta.GetState(ctx, entry.getInode())
+		state, err = walk.Client.Meta.GetState(ctx, entry.GetInode())
 	}
 	if err != nil {
 		return err
 	}
-	if entry.span.Entry.IsDirectory() {
-		walk.directories = append(slices.Clip(walk.directories), entry.getInode())
-		walk.components = walk.components[1:]
-	} else if err := walk.expandSymlink(state); err != nil {
+	if entry.Span.Entry.IsDirectory() {
+		walk.Directories = append(slices.Clip(walk.Directories), entry.GetInode())
+		walk.Components = walk.Components[1:]
+	} else if err := walk.ExpandSymlink(state); err != nil {
 		return err
 	}
 	return s.visitPath(ctx, walk, entry.period)

@@ -1,4 +1,4 @@
-package client
+package history_test
 
 import (
 	"errors"
@@ -7,16 +7,18 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/history"
 )
 
 func TestRestoreRefusesHardLinkBeyondSearchLimit(t *testing.T) {
-	defer func(limit int) { maxSearchedEntries = limit }(maxSearchedEntries)
-	maxSearchedEntries = 1
+	history.SetMaxSearchedEntries(t, 1)
 	ctx, root := t.Context(), "/search-limit"+time.Now().Format("-150405.000000")
-	connected, err := Connect(ctx, Options{})
+	connected, err := client.Connect(ctx, client.Options{})
 	require.NoError(t, err)
 	defer connected.Close()
-	admin, user := connected.WithUser(User{}), connected.WithUser(User{UID: 1002, GID: 1002})
+	admin, user := connected.WithUser(client.User{}), connected.WithUser(client.User{UID: 1002, GID: 1002})
 	require.NoError(t, errors.Join(admin.Mkdir(ctx, root, 0o777), user.Mkdir(ctx, root+"/run", 0o755),
 		user.WriteFile(ctx, root+"/run/own", nil, 0o644)))
 	defer func() { require.NoError(t, admin.RemoveAll(ctx, root)) }()
@@ -28,7 +30,7 @@ func TestRestoreRefusesHardLinkBeyondSearchLimit(t *testing.T) {
 	require.NoError(t, admin.Rename(ctx, root+"/moved/file", root+"/public/moved"))
 	require.NoError(t, user.RemoveAll(ctx, root+"/run"))
 
-	_, err = user.Restore(ctx, root+"/run", RestoreOptions{})
+	_, err = user.Restore(ctx, root+"/run", client.RestoreOptions{})
 	require.ErrorIs(t, err, fs.ErrPermission)
 	require.Regexp(t, "/run/moved: .*none of its present names.*ask its owner or root", err.Error())
 	_, err = user.Stat(ctx, root+"/run/own")

@@ -1,4 +1,4 @@
-package client
+package project
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -23,7 +24,7 @@ type sharedFiles struct {
 
 type sharedFile struct {
 	inode      uint64
-	foundLinks []entryName
+	foundLinks []treeclient.EntryName
 	// project is that of the file before its links were looked up.
 	project uint64
 	// moves has the recorded moves in order of time.
@@ -31,35 +32,35 @@ type sharedFile struct {
 	// missingLinkCount is the number of links that no lookup has found in the tree.
 	missingLinkCount int
 	// absentLinks maps each link in the tree that a lookup did not find to the time of its creation, or 0.
-	absentLinks map[entryName]int64
+	absentLinks map[treeclient.EntryName]int64
 }
 
 // addLink notes that the file inode has link, which is the zero value if only a move names it.
-func (s *sharedFiles) addLink(inode uint64, link entryName) {
+func (s *sharedFiles) addLink(inode uint64, link treeclient.EntryName) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.files == nil {
 		s.files = make(map[uint64]*sharedFile)
 	}
 	file := cmp.Or(s.files[inode], &sharedFile{inode: inode})
-	if s.files[inode] = file; link.directory != 0 {
+	if s.files[inode] = file; link.Directory != 0 {
 		file.foundLinks = append(file.foundLinks, link)
 	}
 }
 
-func getMoveSource(move *namespacepb.Move) entryName {
-	return entryName{ids.Inode(move.SourceDirectory), string(move.SourceName)}
+func getMoveSource(move *namespacepb.Move) treeclient.EntryName {
+	return treeclient.EntryName{Directory: ids.Inode(move.SourceDirectory), Name: string(move.SourceName)}
 }
 
 // markRecordingStart sets recordingStartNs, and waits until the earlier moves have taken effect, so that a walk sees
 // their results. The shards learn of a change at different times, so the record of those moves has gaps.
 func (p *projectChange) markRecordingStart(ctx context.Context) error {
-	p.recordingStartNs = p.client.core.Clock.Now()
+	p.recordingStartNs = p.client.Core.Clock.Now()
 	// This follows the earlier proposals in each log.
 	if err := p.announcePhase(ctx, phaseWalking); err != nil {
 		return err
 	}
-	return p.client.core.Control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	return p.client.Core.Control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		_, err := p.listChanges(ctx, shard)
 		return err
 	})
@@ -71,7 +72,7 @@ func (p *projectChange) assignSharedFiles(ctx context.Context) error {
 	files := p.sharedFiles.files
 	for roundCount := 0; roundCount < maxWalkingRounds && len(files) > 0; roundCount++ {
 		// The shards are read one after another, so only the moves up to this time are free of gaps.
-		cutoffNs := p.client.core.Clock.Now()
+		cutoffNs := p.client.Core.Clock.Now()
 		err := p.visitSharedFiles(ctx, func(ctx context.Context, file *sharedFile) error {
 			return p.lookUpLinks(ctx, file, cutoffNs)
 		})
@@ -100,13 +101,13 @@ func (p *projectChange) visitSharedFiles(ctx context.Context, visit func(context
 	if err != nil {
 		return err
 	}
-	return p.walk.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+	return p.walk.Pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		for inode, file := range p.sharedFiles.files {
 			file.moves = moves[inode]
 			slices.SortFunc(file.moves, func(a, b *namespacepb.Move) int {
 				return cmp.Or(cmp.Compare(a.TimeNs, b.TimeNs), cmp.Compare(a.LogIndex, b.LogIndex))
 			})
-			group.Go(func() error { return ignoreRemoval(visit(ctx, file)) })
+			group.Go(func() error { return treeclient.IgnoreRemoval(visit(ctx, file)) })
 		}
 		return nil
 	})
@@ -114,15 +115,16 @@ func (p *projectChange) visitSharedFiles(ctx context.Context, visit func(context
 
 // replayMoves returns the links as of cutoffNs with the times of their creation, or 0. It includes
 // links that were removed, because the shards do not record that. It ignores the moves before startNs.
-func (f *sharedFile) replayMoves(startNs, cutoffNs int64) map[entryName]int64 {
-	links := make(map[entryName]int64)
+func (f *sharedFile) replayMoves(startNs, cutoffNs int64) map[treeclient.EntryName]int64 {
+	links := make(map[treeclient.EntryName]int64)
 	for _, link := range f.foundLinks {
 		links[link] = 0
 	}
 	for _, move := range f.moves {
 		if startNs <= move.TimeNs && move.TimeNs < cutoffNs {
 			delete(links, getMoveSource(move))
-			links[entryName{ids.Inode(move.DestinationDirectory), string(move.DestinationName)}] = move.TimeNs
+			directory := ids.Inode(move.DestinationDirectory)
+			links[treeclient.EntryName{Directory: directory, Name: string(move.DestinationName)}] = move.TimeNs
 		}
 	}
 	return links
@@ -130,7 +132,7 @@ func (f *sharedFile) replayMoves(startNs, cutoffNs int64) map[entryName]int64 {
 
 // lookUpLinks sets missingLinkCount and absentLinks of file.
 func (p *projectChange) lookUpLinks(ctx context.Context, file *sharedFile, cutoffNs int64) error {
-	state, err := p.client.meta.GetState(ctx, ids.Inode(file.inode))
+	state, err := p.client.Meta.GetState(ctx, ids.Inode(file.inode))
 	file.missingLinkCount, file.absentLinks = max(int(state.GetAttributes().GetLinkCount()), 1), nil
 	file.project = state.GetAttributes().GetProject()
 	links := file.replayMoves(p.recordingStartNs, cutoffNs)
@@ -138,18 +140,18 @@ func (p *projectChange) lookUpLinks(ctx context.Context, file *sharedFile, cutof
 		return err
 	}
 	for link := range links {
-		directory, err := p.client.meta.GetState(ctx, link.directory)
+		directory, err := p.client.Meta.GetState(ctx, link.Directory)
 		if err == nil && directory.Attributes.Project != p.newProject {
 			delete(links, link)
 			continue
 		}
 		if err == nil {
-			state, err = p.client.meta.Lookup(ctx, nil, link.directory, link.name)
+			state, err = p.client.Meta.Lookup(ctx, nil, link.Directory, link.Name)
 		}
 		if err == nil && state.Attributes.Inode == file.inode {
 			delete(links, link)
 			file.missingLinkCount--
-		} else if ignoreRemoval(err) != nil {
+		} else if treeclient.IgnoreRemoval(err) != nil {
 			return err
 		}
 	}

@@ -1,4 +1,4 @@
-package client
+package restore
 
 import (
 	"cmp"
@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/history"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -25,7 +27,7 @@ const (
 type removal struct {
 	directory ids.Inode
 	// path is relative to the tree.
-	path       *treePath
+	path       *treeclient.Path
 	start, end namespacepb.Instant
 	process    processID
 	// listedNs is when the remover's session listed the entry, or 0 if it did not.
@@ -42,7 +44,7 @@ type processID struct {
 	number  uint32
 }
 
-func newRemoval(directory ids.Inode, entryPath *treePath, span *namespacepb.NameSpan) removal {
+func newRemoval(directory ids.Inode, entryPath *treeclient.Path, span *namespacepb.NameSpan) removal {
 	remover := span.Remover
 	result := removal{
 		directory: directory, path: entryPath, isRename: span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED,
@@ -61,25 +63,30 @@ func newRemoval(directory ids.Inode, entryPath *treePath, span *namespacepb.Name
 }
 
 // listRemovals returns the retained removals in a tree, newest first.
-func (w *treeWalk) listRemovals(ctx context.Context, root ids.Inode) ([]removal, error) {
+func listRemovals(ctx context.Context, w *treeclient.Walk, root ids.Inode) ([]removal, error) {
 	var removals []removal
 	// lastNames has each inode's last name in the tree. A rename from any other stayed within the tree.
 	lastNames := make(map[uint64]removal)
-	err := w.visitHistories(ctx, root, func(directory ids.Inode, directoryPath *treePath, history directoryHistory) {
-		if sinceNs := history.completeSinceNs; sinceNs != 0 {
-			end := namespacepb.Instant{TimeNs: sinceNs, IsBeforeUpgrade: sinceNs <= history.upgradedNs}
-			removals = append(removals, removal{end: end, isReclaimed: true})
-		}
-		for _, span := range history.listSpans() {
-			added := newRemoval(directory, directoryPath.joinName(string(span.Name)), span)
-			if last, exists := lastNames[span.Entry.Inode]; !exists || last.start.Before(added.start) {
-				lastNames[span.Entry.Inode] = added
+	err := history.VisitHistories(
+		ctx,
+		w,
+		root,
+		func(directory ids.Inode, directoryPath *treeclient.Path, history history.Directory) {
+			if sinceNs := history.CompleteSinceNs; sinceNs != 0 {
+				end := namespacepb.Instant{TimeNs: sinceNs, IsBeforeUpgrade: sinceNs <= history.UpgradedNs}
+				removals = append(removals, removal{end: end, isReclaimed: true})
 			}
-			if span.EndNs != 0 && !added.isRename && span.Cause != namespacepb.EndCause_END_CAUSE_REPLACED {
-				removals = append(removals, added)
+			for _, span := range history.ListSpans() {
+				added := newRemoval(directory, directoryPath.JoinName(string(span.Name)), span)
+				if last, exists := lastNames[span.Entry.Inode]; !exists || last.start.Before(added.start) {
+					lastNames[span.Entry.Inode] = added
+				}
+				if span.EndNs != 0 && !added.isRename && span.Cause != namespacepb.EndCause_END_CAUSE_REPLACED {
+					removals = append(removals, added)
+				}
 			}
-		}
-	})
+		},
+	)
 	for _, last := range lastNames {
 		if last.isRename {
 			removals = append(removals, last)

@@ -1,4 +1,4 @@
-package client
+package project
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -13,11 +14,11 @@ import (
 // remains in it if all its links are outside the tree. Unless it has one in the enclosing project, it is then in none.
 func (p *projectChange) releaseRemainingInodes(ctx context.Context) error {
 	var files []ids.Inode
-	for _, shard := range p.client.core.Control.GetMap().GetShards() {
+	for _, shard := range p.client.Core.Control.GetMap().GetShards() {
 		err := p.scanRemainingInodes(ctx, shard, func(attributes *namespacepb.Attributes) error {
 			if attributes.IsDirectory() {
 				move := &namespacepb.Move{Inode: attributes.Inode}
-				return ignoreRemoval(p.correctMove(ctx, move, directionOutOfProject))
+				return treeclient.IgnoreRemoval(p.correctMove(ctx, move, directionOutOfProject))
 			}
 			files = append(files, ids.Inode(attributes.Inode))
 			return nil
@@ -31,14 +32,14 @@ func (p *projectChange) releaseRemainingInodes(ctx context.Context) error {
 			return err
 		}
 	}
-	return p.walk.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+	return p.walk.Pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		for _, file := range files {
 			group.Go(func() error {
-				state, err := p.client.meta.GetState(ctx, file)
+				state, err := p.client.Meta.GetState(ctx, file)
 				if err != nil || state.Attributes.Project != p.oldProject {
-					return ignoreRemoval(err)
+					return treeclient.IgnoreRemoval(err)
 				}
-				return p.assignTree(ctx, treeNode{state: state}, 0)
+				return p.assignTree(ctx, treeclient.Node{State: state}, 0)
 			})
 		}
 		return nil
@@ -48,21 +49,21 @@ func (p *projectChange) releaseRemainingInodes(ctx context.Context) error {
 // searchEnclosingProject moves the files of oldProject that have a link in newProject there. An inode
 // does not list its links, so that takes a walk.
 func (p *projectChange) searchEnclosingProject(ctx context.Context) error {
-	var visitNode func(context.Context, treeNode) error
-	visitNode = func(ctx context.Context, node treeNode) error {
-		switch node.state.Attributes.Project {
+	var visitNode func(context.Context, treeclient.Node) error
+	visitNode = func(ctx context.Context, node treeclient.Node) error {
+		switch node.State.Attributes.Project {
 		case p.oldProject:
 			return p.assignTree(ctx, node, p.newProject)
 		case p.newProject:
-			return ignoreRemoval(p.walk.visitChildren(ctx, node, visitNode))
+			return treeclient.IgnoreRemoval(p.walk.VisitChildren(ctx, node, visitNode))
 		}
 		return nil
 	}
-	root, err := p.client.meta.GetState(ctx, ids.Inode(p.newProject))
+	root, err := p.client.Meta.GetState(ctx, ids.Inode(p.newProject))
 	if err != nil {
-		return ignoreRemoval(err)
+		return treeclient.IgnoreRemoval(err)
 	}
-	if err := visitNode(ctx, treeNode{state: root}); err != nil {
+	if err := visitNode(ctx, treeclient.Node{State: root}); err != nil {
 		return err
 	}
 	return p.correctAllMoves(ctx)
@@ -72,7 +73,7 @@ func (p *projectChange) searchEnclosingProject(ctx context.Context) error {
 func (p *projectChange) scanRemainingInodes(
 	ctx context.Context, shard ids.GroupID, visit func(*namespacepb.Attributes) error,
 ) error {
-	router := p.client.core.Control.GetRouter()
+	router := p.client.Core.Control.GetRouter()
 	usage, err := leaderclient.Call(ctx, router, shard, namespacepb.GetUsage,
 		&namespacepb.GetUsageRequest{Group: uint32(shard), Project: p.oldProject})
 	if err != nil || len(usage.Quotas) == 0 || usage.Quotas[0].LocalUsage.GetInodes() == 0 {

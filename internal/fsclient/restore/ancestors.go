@@ -1,4 +1,4 @@
-package client
+package restore
 
 import (
 	"context"
@@ -8,7 +8,9 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/history"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -25,17 +27,17 @@ func appendIfPrivate(directories []*namespacepb.Attributes, directory metaclient
 	return append(slices.Clip(directories), directory.Attributes)
 }
 
-// restrictCopy returns source with the withheldMode that replaces the protection which its destination lacks.
-func (t *treeRestore) restrictCopy(source treeNode, ancestors privateAncestors) treeNode {
-	file := source.state.Attributes.ToFile()
+// restrictCopy returns source with the WithheldMode that replaces the protection which its destination lacks.
+func (t *treeRestore) restrictCopy(source treeclient.Node, ancestors privateAncestors) treeclient.Node {
+	file := source.State.Attributes.ToFile()
 	for _, past := range ancestors.source {
 		isAsPrivate := func(present *namespacepb.Attributes) bool {
-			hasNewOwner := !slices.Contains([]uint32{0, past.Uid, t.client.caller.Uid}, present.Uid)
+			hasNewOwner := !slices.Contains([]uint32{0, past.Uid, t.Client.Caller.Uid}, present.Uid)
 			if present.Inode == past.Inode && hasNewOwner {
 				return false
 			}
 			owner := &namespacepb.Caller{Uid: present.Uid, Gid: present.Gid, CheckPermissions: true}
-			isOwnerAdmitted := present.Uid == past.Uid || present.Uid == t.client.caller.Uid ||
+			isOwnerAdmitted := present.Uid == past.Uid || present.Uid == t.Client.Caller.Uid ||
 				owner.HasAccess(past, namespacepb.AccessExecute)
 			return isOwnerAdmitted && present.ToFile().HasOnlySearchersOf(past.ToFile())
 		}
@@ -43,51 +45,48 @@ func (t *treeRestore) restrictCopy(source treeNode, ancestors privateAncestors) 
 			file = file.RestrictToSearchers(past.ToFile())
 		}
 	}
-	source.withheldMode = source.state.Attributes.Mode &^ file.Mode
+	source.WithheldMode = source.State.Attributes.Mode &^ file.Mode
 	return source
 }
 
 func (t *treeRestore) readPrivateAncestors(
-	ctx context.Context, source treeNode, destinationPath string,
+	ctx context.Context, source treeclient.Node, destinationPath string,
 ) (ancestors privateAncestors, err error) {
-	c := t.client
-	if t.sourceEntry.span != nil {
-		if ancestors.source, err = t.listPrivatePastAncestors(ctx, source.state.GetInode()); !isEndOfAncestors(err) {
+	c := t.Client
+	if t.sourceEntry.Span != nil {
+		if ancestors.source, err = t.listPrivatePastAncestors(ctx, source.State.GetInode()); !history.IsEndOfAncestors(
+			err,
+		) {
 			return ancestors, err
 		}
 	}
-	walk := c.newPathWalk(strings.TrimRight(destinationPath, "/"))
-	last, err := walk.walkToLastComponent(ctx)
+	walk := c.NewPathWalk(strings.TrimRight(destinationPath, "/"))
+	last, err := walk.WalkToLastComponent(ctx)
 	if err != nil && !errors.Is(err, syscall.ENOENT) {
 		return ancestors, err
 	}
-	walk.stepOverDot(last.name)
-	for _, inode := range walk.directories {
-		if directory, err := c.meta.GetDirectoryPermissions(ctx, inode); err == nil {
+	walk.StepOverDot(last.Name)
+	for _, inode := range walk.Directories {
+		if directory, err := c.Meta.GetDirectoryPermissions(ctx, inode); err == nil {
 			ancestors.destination = appendIfPrivate(ancestors.destination, directory)
-		} else if !isEndOfAncestors(err) {
+		} else if !history.IsEndOfAncestors(err) {
 			return ancestors, err
 		}
 	}
 	return ancestors, nil
 }
 
-// isEndOfAncestors accepts nil, and the errors for a directory that is outside the scope or no longer retained.
-func isEndOfAncestors(err error) bool {
-	return err == nil || errors.Is(err, syscall.EACCES) || errors.Is(convertReclaimed(err), ErrHistoryIncomplete)
-}
-
 // listPrivatePastAncestors returns, with an error too, those ancestors of the source that it could read.
 func (t *treeRestore) listPrivatePastAncestors(
 	ctx context.Context, source ids.Inode,
 ) (directories []*namespacepb.Attributes, _ error) {
-	child, err := t.client.meta.GetState(ctx, source)
-	for err == nil && child.GetInode() != t.client.root.inode && child.GetInode() != ids.RootInode {
+	child, err := t.Client.Meta.GetState(ctx, source)
+	for err == nil && child.GetInode() != t.Client.Root.Inode && child.GetInode() != ids.RootInode {
 		var parent ids.Inode
-		if parent, err = t.checker.findPastParent(ctx, t.sourceEntry, child, t.instant, true); parent == 0 {
+		if parent, err = t.checker.FindPastParent(ctx, t.sourceEntry, child, t.instant, true); parent == 0 {
 			break
 		}
-		if child, err = t.checker.readPastDirectory(ctx, parent, t.instant); err == nil {
+		if child, err = t.checker.ReadPastDirectory(ctx, parent, t.instant); err == nil {
 			directories = appendIfPrivate(directories, child)
 		}
 	}

@@ -1,4 +1,4 @@
-package client
+package history
 
 import (
 	"context"
@@ -9,47 +9,48 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// maxSearchedEntries bounds the time and the memory of listReachableInodes.
+// maxSearchedEntries bounds the time and the memory of ListReachableInodes.
 var maxSearchedEntries = 100_000
 
 // errSearchLimit does not match EACCES, which would only end the search of one directory.
 var errSearchLimit = fmt.Errorf("%w: the file belongs to another user, and none of its present names is near this "+
 	"tree; link it again from such a name, or ask its owner or root to restore it", fs.ErrPermission)
 
-// listReachableInodes returns the inodes that the user can reach now, those nearest to the directory start
+// ListReachableInodes returns the inodes that the user can reach now, those nearest to the directory start
 // first, because a file does not record its names. With errSearchLimit, the result is partial.
-func (w *treeWalk) listReachableInodes(ctx context.Context, start ids.Inode) (map[ids.Inode]struct{}, error) {
+func ListReachableInodes(ctx context.Context, w *treeclient.Walk, start ids.Inode) (map[ids.Inode]struct{}, error) {
 	// The user may be allowed to search a directory but not to list it.
-	rootWalk := w.client.WithUser(User{}).newTreeWalk()
+	rootWalk := w.Client.AsRoot().NewWalk()
 	var mutex sync.Mutex
 	inodes := make(map[ids.Inode]struct{})
-	var visitNode func(context.Context, treeNode) error
-	visitNode = func(ctx context.Context, node treeNode) error {
+	var visitNode func(context.Context, treeclient.Node) error
+	visitNode = func(ctx context.Context, node treeclient.Node) error {
 		mutex.Lock()
-		isNew, inodeCount := addToSet(inodes, node.state.GetInode()), len(inodes)
+		isNew, inodeCount := treeclient.AddToSet(inodes, node.State.GetInode()), len(inodes)
 		mutex.Unlock()
 		switch {
 		case inodeCount > maxSearchedEntries:
 			return errSearchLimit
-		case isNew && w.client.checkAccess(node.state, namespacepb.AccessExecute) == nil:
-			return ignoreUnreachable(rootWalk.visitChildren(ctx, node, visitNode))
+		case isNew && w.Client.CheckAccess(node.State, namespacepb.AccessExecute) == nil:
+			return ignoreUnreachable(rootWalk.VisitChildren(ctx, node, visitNode))
 		default:
 			return nil
 		}
 	}
-	checker := w.client.newPastAccessChecker()
+	checker := NewAccessChecker(w.Client)
 	for directory := start; ; {
-		state, err := w.client.meta.GetState(ctx, directory)
+		state, err := w.Client.Meta.GetState(ctx, directory)
 		if err == nil {
-			err = checker.checkReachable(ctx, directory)
+			err = checker.CheckReachable(ctx, directory)
 		}
 		if err == nil {
-			err = visitNode(ctx, treeNode{state: state})
+			err = visitNode(ctx, treeclient.Node{State: state})
 		}
-		if err != nil || directory == w.client.root.inode {
+		if err != nil || directory == w.Client.Root.Inode {
 			return inodes, ignoreUnreachable(err)
 		}
 		directory = ids.Inode(state.Parent)

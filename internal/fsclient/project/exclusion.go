@@ -1,4 +1,4 @@
-package client
+package project
 
 import (
 	"context"
@@ -19,7 +19,8 @@ import (
 const (
 	// abandonedChangeTimeout is how long a change that is not renewed excludes others.
 	abandonedChangeTimeout = 30 * time.Second
-	maxChangePollInterval  = 400 * time.Millisecond
+	// MaxChangePollInterval bounds the interval at which a waiting change asks for its turn.
+	MaxChangePollInterval  = 400 * time.Millisecond
 	changeWaitWarningDelay = 3 * time.Second
 )
 
@@ -35,7 +36,7 @@ func (p *projectChange) acquireTree(ctx context.Context, isRemoval bool) (metacl
 		isOverlapped := other != nil
 		if isOverlapped && !hasWarned && time.Since(startTime) > changeWaitWarningDelay {
 			hasWarned = true
-			p.client.core.Logger.Warn("waiting for another quota change to finish or, if interrupted, to time out",
+			p.client.Core.Logger.Warn("waiting for another quota change to finish or, if interrupted, to time out",
 				"directory_inode", other.Root, "timeout", abandonedChangeTimeout.String())
 		}
 		root, err := p.readProjects(ctx, isRemoval)
@@ -45,12 +46,12 @@ func (p *projectChange) acquireTree(ctx context.Context, isRemoval bool) (metacl
 		case !isOverlapped:
 			err = p.storeChange(ctx)
 		case isStored:
-			err = p.sendPhase(ctx, p.client.getRootShard(), phaseFinished)
+			err = p.sendPhase(ctx, GetRootShard(p.client), phaseFinished)
 		}
 		if err != nil {
 			return root, err
 		}
-		if isStored = !isOverlapped; isOverlapped && !ctxtime.Sleep(ctx, rand.N(maxChangePollInterval)) {
+		if isStored = !isOverlapped; isOverlapped && !ctxtime.Sleep(ctx, rand.N(MaxChangePollInterval)) {
 			return root, ctx.Err()
 		}
 	}
@@ -61,7 +62,7 @@ func (p *projectChange) acquireTree(ctx context.Context, isRemoval bool) (metacl
 func (p *projectChange) releaseTree(ctx context.Context, acquisitionTime time.Time) error {
 	err := p.announcePhase(ctx, phaseFinished)
 	if err == nil {
-		ctxtime.Sleep(ctx, min(time.Since(acquisitionTime), maxChangePollInterval))
+		ctxtime.Sleep(ctx, min(time.Since(acquisitionTime), MaxChangePollInterval))
 	}
 	return err
 }
@@ -69,13 +70,13 @@ func (p *projectChange) releaseTree(ctx context.Context, acquisitionTime time.Ti
 // storeChange stores p on the root shard. It keeps the phase of an interrupted change
 // of the same tree, because renames between the parts of that tree depend on it.
 func (p *projectChange) storeChange(ctx context.Context) error {
-	shard, phase := p.client.getRootShard(), phaseSettling
+	shard, phase := GetRootShard(p.client), phaseSettling
 	changes, err := p.listChanges(ctx, shard)
 	if err != nil {
 		return err
 	}
 	for _, interrupted := range changes {
-		if interrupted.Root == uint64(p.root) && interrupted.ExpiryNs >= p.client.core.Clock.Now() {
+		if interrupted.Root == uint64(p.root) && interrupted.ExpiryNs >= p.client.Core.Clock.Now() {
 			phase = interrupted.Phase
 		}
 	}
@@ -85,9 +86,9 @@ func (p *projectChange) storeChange(ctx context.Context) error {
 // readProjects sets the projects of p from the root's parent, and returns the state of the root.
 func (p *projectChange) readProjects(ctx context.Context, isRemoval bool) (metaclient.State, error) {
 	var parent metaclient.State
-	root, err := p.client.meta.GetState(ctx, p.root)
+	root, err := p.client.Meta.GetState(ctx, p.root)
 	if err == nil && p.root != ids.RootInode {
-		parent, err = p.client.meta.GetState(ctx, ids.Inode(root.Parent))
+		parent, err = p.client.Meta.GetState(ctx, ids.Inode(root.Parent))
 	}
 	p.oldProject, p.newProject = parent.GetAttributes().GetProject(), uint64(p.root)
 	if isRemoval {
@@ -97,9 +98,9 @@ func (p *projectChange) readProjects(ctx context.Context, isRemoval bool) (metac
 }
 
 func (p *projectChange) findOverlappingChange(ctx context.Context, isRemoval bool) (*namespacepb.ProjectChange, error) {
-	changes, err := p.listChanges(ctx, p.client.getRootShard())
+	changes, err := p.listChanges(ctx, GetRootShard(p.client))
 	for _, other := range changes {
-		age := time.Duration(p.client.core.Clock.Now()-other.ExpiryNs) + namespacepb.ProjectChangeLifetime
+		age := time.Duration(p.client.Core.Clock.Now()-other.ExpiryNs) + namespacepb.ProjectChangeLifetime
 		isRepetition := ids.Inode(other.Root) == p.root && isRemoval == (other.OldProject == other.Root)
 		if !isRepetition && age <= abandonedChangeTimeout {
 			return other, nil
@@ -124,5 +125,5 @@ func (p *projectChange) setProject(
 	if err := p.checkExclusion(); err != nil {
 		return metaclient.Result{}, err
 	}
-	return p.client.meta.SetAttributes(ctx, nil, inode, changes)
+	return p.client.Meta.SetAttributes(ctx, nil, inode, changes)
 }

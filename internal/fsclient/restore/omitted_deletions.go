@@ -1,4 +1,4 @@
-package client
+package restore
 
 import (
 	"context"
@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/clone"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/history"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -21,16 +24,6 @@ const (
 	maxReclaimedRemovalAge = time.Hour
 )
 
-// Deletion describes entries that were removed from a tree, or moved out of it, together.
-type Deletion struct {
-	// Instant precedes the deletion, so as RestoreOptions.At it undoes it.
-	Instant time.Time `json:"instant"`
-	// EntryCount is 0 if the history of the entries has been reclaimed.
-	EntryCount int `json:"entry_count"`
-	// ExamplePath is relative to the tree. It is empty unless the user could list it at Instant.
-	ExamplePath string `json:"example_path,omitzero"`
-}
-
 // isOmittedAt reports whether a user could miss the removed entry in the tree of instant.
 func (r removal) isOmittedAt(instant namespacepb.Instant) bool {
 	isEarlier := !instant.Before(r.end)
@@ -41,7 +34,7 @@ func (r removal) isOmittedAt(instant namespacepb.Instant) bool {
 }
 
 // listOmittedDeletions groups the removals, which are sorted newest first, that the restore does not undo.
-func (t *treeRestore) listOmittedDeletions(ctx context.Context, removals []removal) (deletions []Deletion) {
+func (t *treeRestore) listOmittedDeletions(ctx context.Context, removals []removal) (deletions []clone.Deletion) {
 	removals = slices.DeleteFunc(removals, func(r removal) bool { return !r.isOmittedAt(t.instant) })
 	for len(removals) > 0 {
 		count := len(removals)
@@ -53,8 +46,8 @@ func (t *treeRestore) listOmittedDeletions(ctx context.Context, removals []remov
 	return deletions
 }
 
-func (t *treeRestore) describeDeletion(ctx context.Context, removals []removal) Deletion {
-	var result Deletion
+func (t *treeRestore) describeDeletion(ctx context.Context, removals []removal) clone.Deletion {
+	var result clone.Deletion
 	first := removals[0]
 	for _, candidate := range removals {
 		if !candidate.isReclaimed {
@@ -67,7 +60,7 @@ func (t *treeRestore) describeDeletion(ctx context.Context, removals []removal) 
 	if first.isReclaimed {
 		return result
 	}
-	_, err := t.checker.readPastState(ctx, newDotEntry(first.directory), instant, 0, namespacepb.AccessRead)
+	_, err := t.checker.ReadPastState(ctx, history.NewDotEntry(first.directory), instant, 0, namespacepb.AccessRead)
 	if err == nil {
 		result.ExamplePath = first.path.String()
 	}
@@ -77,14 +70,14 @@ func (t *treeRestore) describeDeletion(ctx context.Context, removals []removal) 
 // listPredecessorRemovals returns what the earlier directories in revisions lost, and the tree at root,
 // which has since taken their path, has neither now nor at the instant.
 func (t *treeRestore) listPredecessorRemovals(
-	ctx context.Context, root ids.Inode, revisions []Revision,
+	ctx context.Context, root ids.Inode, revisions []history.Record,
 ) (removals []removal, _ error) {
 	for _, revision := range revisions {
-		if !revision.Mode.IsDir() || revision.origin != originPath || revision.EndTime.Before(t.options.Since) {
+		if !revision.Mode.IsDir() || revision.Origin != history.OriginPath || revision.EndTime.Before(t.options.Since) {
 			continue
 		}
 		lost, err := t.listLostEntries(ctx, revision)
-		if err != nil && !errors.Is(err, syscall.EACCES) && !errors.Is(err, ErrHistoryIncomplete) {
+		if err != nil && !errors.Is(err, syscall.EACCES) && !errors.Is(err, history.ErrHistoryIncomplete) {
 			return nil, err
 		}
 		removals = append(removals, lost...)
@@ -93,27 +86,32 @@ func (t *treeRestore) listPredecessorRemovals(
 		return nil, nil
 	}
 	isPresent := make(map[[sha256.Size]byte]bool)
-	hashPath := func(entryPath *treePath) [sha256.Size]byte { return sha256.Sum256([]byte(entryPath.String())) }
-	err := t.visitHistories(ctx, root, func(_ ids.Inode, directoryPath *treePath, history directoryHistory) {
-		for _, span := range slices.Concat(history.listSpansAt(t.instant), history.openSpans) {
-			isPresent[hashPath(directoryPath.joinName(string(span.Name)))] = true
-		}
-	})
+	hashPath := func(entryPath *treeclient.Path) [sha256.Size]byte { return sha256.Sum256([]byte(entryPath.String())) }
+	err := history.VisitHistories(
+		ctx,
+		t.Walk,
+		root,
+		func(_ ids.Inode, directoryPath *treeclient.Path, history history.Directory) {
+			for _, span := range slices.Concat(history.ListSpansAt(t.instant), history.OpenSpans) {
+				isPresent[hashPath(directoryPath.JoinName(string(span.Name)))] = true
+			}
+		},
+	)
 	return slices.DeleteFunc(removals, func(r removal) bool { return isPresent[hashPath(r.path)] }), err
 }
 
 // listLostEntries returns the removals in a former directory, and the entries that left with its rename.
-func (t *treeRestore) listLostEntries(ctx context.Context, revision Revision) ([]removal, error) {
+func (t *treeRestore) listLostEntries(ctx context.Context, revision history.Record) ([]removal, error) {
 	removals, err := t.listRevisionRemovals(ctx, revision)
-	if err != nil || revision.Status != RevisionRenamed {
+	if err != nil || revision.Status != history.RevisionRenamed {
 		return removals, err
 	}
-	directory := revision.entry.getInode()
-	history, err := t.client.readDirectoryHistory(ctx, entryName{directory: directory})
-	for _, span := range history.listSpansAt(revision.end.GetPrevious()) {
+	directory := revision.Entry.GetInode()
+	history, err := history.ReadDirectory(ctx, t.Client, treeclient.EntryName{Directory: directory})
+	for _, span := range history.ListSpansAt(revision.End.GetPrevious()) {
 		removals = append(removals, removal{
-			directory: directory, path: newTreePath(string(span.Name)),
-			start: span.GetStart(), end: revision.end, isRename: true,
+			directory: directory, path: treeclient.NewPath(string(span.Name)),
+			start: span.GetStart(), end: revision.End, isRename: true,
 		})
 	}
 	return removals, err

@@ -1,4 +1,4 @@
-package client
+package clone
 
 import (
 	"context"
@@ -9,29 +9,30 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// describeCopyPermissions returns the changes that give the new inode destination the permissions of
+// DescribeCopyPermissions returns the changes that give the new inode destination the permissions of
 // source. If the user cannot keep the group, its rights do not pass to another one.
-func (c *Client) describeCopyPermissions(
-	sourceNode treeNode, destination metaclient.State,
+func DescribeCopyPermissions(
+	c *treeclient.Client, sourceNode treeclient.Node, destination metaclient.State,
 ) *namespacepb.AttributeChanges {
-	source := sourceNode.state
-	file, defaultACL := sourceNode.getCopyPermissions(), posix.ACL(source.Attributes.DefaultAcl)
+	source := sourceNode.State
+	file, defaultACL := GetCopyPermissions(sourceNode), posix.ACL(source.Attributes.DefaultAcl)
 	changes := new(namespacepb.AttributeChanges)
-	if c.caller.Uid == 0 {
+	if c.Caller.Uid == 0 {
 		changes.Uid = new(file.UID)
 	} else if !source.IsDirectory() {
 		file.Mode &^= syscall.S_ISUID | syscall.S_ISGID
 	}
-	if c.caller.Uid == 0 || c.caller.Gid == file.GID || slices.Contains(c.caller.Groups, file.GID) {
+	if c.Caller.Uid == 0 || c.Caller.Gid == file.GID || slices.Contains(c.Caller.Groups, file.GID) {
 		changes.Gid = new(file.GID)
 	} else if destination.Attributes.Gid != file.GID {
 		defaultACL = defaultACL.NameOwningGroup(file.GID)
 		file = file.ReplaceGroup(destination.Attributes.Gid)
 	}
-	if !isSymlink(source) {
+	if !treeclient.IsSymlink(source) {
 		changes.Mode = new(file.Mode & posix.PermissionBits)
 		// An empty value removes the ACL that the copy inherited from its directory.
 		changes.AccessAcl = &namespacepb.ACLChange{Value: file.ACL}
@@ -40,20 +41,22 @@ func (c *Client) describeCopyPermissions(
 	return changes
 }
 
-func (n treeNode) getCopyPermissions() posix.File {
-	file := n.state.Attributes.ToFile()
-	file.Mode &^= n.withheldMode
+// GetCopyPermissions returns the permissions of n without its WithheldMode.
+func GetCopyPermissions(n treeclient.Node) posix.File {
+	file := n.State.Attributes.ToFile()
+	file.Mode &^= n.WithheldMode
 	return file
 }
 
-func describeModeAndACL(file posix.File) *namespacepb.AttributeChanges {
+// DescribeModeAndACL returns the changes that set the mode and the access ACL of file.
+func DescribeModeAndACL(file posix.File) *namespacepb.AttributeChanges {
 	return &namespacepb.AttributeChanges{
 		Mode: new(file.Mode & posix.PermissionBits), AccessAcl: &namespacepb.ACLChange{Value: file.ACL},
 	}
 }
 
-// restrictReaders takes read access to the existing file destination from those who could not read source.
-func (c *Client) restrictReaders(ctx context.Context, source posix.File, destination metaclient.State) error {
+// RestrictReaders takes read access to the existing file destination from those who could not read source.
+func RestrictReaders(ctx context.Context, c *treeclient.Client, source posix.File, destination metaclient.State) error {
 	present := destination.Attributes.ToFile()
 	restricted := present.RestrictReaders(source)
 	changes := new(namespacepb.AttributeChanges)
@@ -64,15 +67,15 @@ func (c *Client) restrictReaders(ctx context.Context, source posix.File, destina
 			restricted = plain.RestrictReaders(source)
 		}
 		restricted.Mode = posix.RemoveSetID(restricted.Mode)
-		changes = describeModeAndACL(restricted)
+		changes = DescribeModeAndACL(restricted)
 	}
-	if restricted.UID != present.UID && present.UID != c.caller.Uid {
+	if restricted.UID != present.UID && present.UID != c.Caller.Uid {
 		changes.Uid = &restricted.UID
 	}
 	if changes.Mode == nil && changes.Uid == nil {
 		return nil
 	}
-	_, err := c.meta.SetAttributes(ctx, c.caller, destination.GetInode(), changes)
+	_, err := c.Meta.SetAttributes(ctx, c.Caller, destination.GetInode(), changes)
 	if errors.Is(err, syscall.EPERM) {
 		return fmt.Errorf("%w: the file has another owner, and readers who could not read the revision; "+
 			"restore it to another path", syscall.EPERM)

@@ -1,4 +1,4 @@
-package client
+package restore
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -24,21 +25,21 @@ func (r removal) isTransactionEnd() bool {
 
 // rejectOldJournals removes from spans, and reports, the journals whose databases exist in destination.
 func (t *treeRestore) rejectOldJournals(
-	ctx context.Context, spans []*namespacepb.NameSpan, source, destination treeNode,
+	ctx context.Context, spans []*namespacepb.NameSpan, source, destination treeclient.Node,
 ) []*namespacepb.NameSpan {
 	return slices.DeleteFunc(spans, func(span *namespacepb.NameSpan) bool {
 		name := string(span.Name)
 		databaseName, isJournal := applications.CutSQLiteSuffix(name)
 		// A directory that a dry run would create has no state.
-		if !isJournal || span.Entry.IsDirectory() || destination.state.InodeState == nil {
+		if !isJournal || span.Entry.IsDirectory() || destination.State.InodeState == nil {
 			return false
 		}
-		_, err := t.client.lookupEntry(ctx, destination.getChild(databaseName).entry)
+		_, err := t.Client.LookupEntry(ctx, destination.GetChild(databaseName).Entry)
 		if errors.Is(err, syscall.ENOENT) {
 			return false
 		}
-		if _, journalErr := t.client.lookupEntry(ctx, destination.getChild(name).entry); journalErr != nil {
-			t.addFailure(source.getChild(name).path.String(), cmp.Or(err, errDatabaseExists))
+		if _, journalErr := t.Client.LookupEntry(ctx, destination.GetChild(name).Entry); journalErr != nil {
+			t.addFailure(source.GetChild(name).Path.String(), cmp.Or(err, errDatabaseExists))
 		}
 		return true
 	})

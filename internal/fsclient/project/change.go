@@ -1,13 +1,12 @@
-package client
+// Package project moves a tree to another project while it is in use, and sets the limits of projects.
+package project
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +16,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -36,8 +36,8 @@ const (
 // not reached to one that it has passed, or out of the tree. The shards record such
 // moves, and the change then gives each moved inode the project of its new directory.
 type projectChange struct {
-	client                 *Client
-	walk                   *treeWalk
+	client                 *treeclient.Client
+	walk                   *treeclient.Walk
 	root                   ids.Inode
 	oldProject, newProject uint64
 	// keepsSharedFiles is described at namespacepb.ProjectChange.
@@ -51,22 +51,24 @@ type projectChange struct {
 	exclusionDeadline atomic.Pointer[time.Time]
 }
 
-// changeProject makes root a project with the limits in update or, if isRemoval is set, returns it to
+// Change makes root a project with the limits in update or, if isRemoval is set, returns it to
 // the project of its parent. It needs an administrator's certificate, whoever the user is.
-func (c *Client) changeProject(ctx context.Context, root treeNode, update QuotaUpdate, isRemoval bool) (err error) {
-	change := &projectChange{client: c, walk: c.WithUser(User{}).newTreeWalk(), root: root.state.GetInode()}
+func Change(
+	ctx context.Context, c *treeclient.Client, root treeclient.Node, update QuotaUpdate, isRemoval bool,
+) (err error) {
+	change := &projectChange{client: c, walk: c.AsRoot().NewWalk(), root: root.State.GetInode()}
 	if change.keepsSharedFiles = isRemoval; !isRemoval {
 		if change.keepsSharedFiles, err = change.isChangeOfLimit(ctx, update); err != nil {
 			return err
 		}
 	}
-	if root.state, err = change.acquireTree(ctx, isRemoval); err != nil {
+	if root.State, err = change.acquireTree(ctx, isRemoval); err != nil {
 		return err
 	}
 	acquisitionTime := time.Now()
-	change.keepsSharedFiles = isRemoval || change.keepsSharedFiles && isProjectRoot(root.state.Attributes)
+	change.keepsSharedFiles = isRemoval || change.keepsSharedFiles && IsRoot(root.State.Attributes)
 	err = change.runPhase(ctx, phaseWalking, func(ctx context.Context) error {
-		if err := c.storeLimit(ctx, change.root, update); err != nil {
+		if err := storeLimit(ctx, c, change.root, update); err != nil {
 			return err
 		}
 		if err := change.markRecordingStart(ctx); err != nil {
@@ -96,7 +98,7 @@ func (c *Client) changeProject(ctx context.Context, root treeNode, update QuotaU
 
 // isChangeOfLimit reports whether update alters a limit of the project, or repeats an interrupted command that did.
 func (p *projectChange) isChangeOfLimit(ctx context.Context, update QuotaUpdate) (bool, error) {
-	shard := p.client.getRootShard()
+	shard := GetRootShard(p.client)
 	changes, err := p.listChanges(ctx, shard)
 	if err != nil {
 		return false, err
@@ -106,7 +108,7 @@ func (p *projectChange) isChangeOfLimit(ctx context.Context, update QuotaUpdate)
 			return unfinished.KeepsSharedFiles, nil
 		}
 	}
-	usage, err := leaderclient.Call(ctx, p.client.core.Control.GetRouter(), shard, namespacepb.GetUsage,
+	usage, err := leaderclient.Call(ctx, p.client.Core.Control.GetRouter(), shard, namespacepb.GetUsage,
 		&namespacepb.GetUsageRequest{Group: uint32(shard), Project: uint64(p.root)})
 	if err != nil {
 		return false, err
@@ -118,8 +120,8 @@ func (p *projectChange) isChangeOfLimit(ctx context.Context, update QuotaUpdate)
 }
 
 func (p *projectChange) announcePhase(ctx context.Context, phase namespacepb.ProjectChange_Phase) error {
-	rootShard := p.client.getRootShard()
-	err := p.client.core.Control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	rootShard := GetRootShard(p.client)
+	err := p.client.Core.Control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		if shard == rootShard {
 			return nil
 		}
@@ -140,12 +142,12 @@ func (p *projectChange) sendPhase(ctx context.Context, shard ids.GroupID, phase 
 	deadline, err := new(time.Now().Add(abandonedChangeTimeout)), p.checkExclusion()
 	if err == nil {
 		request := &namespacepb.SetQuotaRequest{ProjectChange: change}
-		err = cmp.Or(p.client.sendQuota(ctx, shard, request), p.checkExclusion())
+		err = cmp.Or(sendQuota(ctx, p.client, shard, request), p.checkExclusion())
 	}
 	if phase == phaseFinished {
 		deadline = nil
 	}
-	if err == nil && shard == p.client.getRootShard() {
+	if err == nil && shard == GetRootShard(p.client) {
 		p.exclusionDeadline.Store(deadline)
 	}
 	return err
@@ -172,54 +174,46 @@ func (p *projectChange) runPhase(
 	})
 	tasks.Go(func() (err error) {
 		for err == nil && ctxtime.Sleep(renewalCtx, abandonedChangeTimeout/6) {
-			err = p.sendPhase(ctx, p.client.getRootShard(), phase)
+			err = p.sendPhase(ctx, GetRootShard(p.client), phase)
 		}
 		return err
 	})
 	return tasks.Wait()
 }
 
-// ignoreRemoval returns nil for the errors about an inode that was removed meanwhile.
-func ignoreRemoval(err error) error {
-	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
-		return nil
-	}
-	return err
-}
-
 // assignTree moves node and its descendants to project, except for nested projects.
-func (p *projectChange) assignTree(ctx context.Context, node treeNode, project uint64) (err error) {
-	attributes := node.state.Attributes
-	if node.state.GetInode() != p.root && isProjectRoot(attributes) {
+func (p *projectChange) assignTree(ctx context.Context, node treeclient.Node, project uint64) (err error) {
+	attributes := node.State.Attributes
+	if node.State.GetInode() != p.root && IsRoot(attributes) {
 		return nil
 	}
 	// A directory changes before it is listed, so that concurrent creates inherit the project.
 	if attributes.Project != project && p.mayLeaveProject(node) {
 		p.changedCount.Add(1)
 		var result metaclient.Result
-		result, err = p.setProject(ctx, node.state.GetInode(), &namespacepb.AttributeChanges{
-			Project: &project, ExpectedProject: new(attributes.Project), EndsScopes: isProjectRoot(attributes),
+		result, err = p.setProject(ctx, node.State.GetInode(), &namespacepb.AttributeChanges{
+			Project: &project, ExpectedProject: new(attributes.Project), EndsScopes: IsRoot(attributes),
 		})
 		if err == nil && attributes.IsDirectory() {
 			err = p.waitForStagedEntries(ctx, result.ToState().Attributes)
 		}
 	}
 	if err == nil {
-		err = p.walk.visitChildren(ctx, node, func(ctx context.Context, child treeNode) error {
-			if child.state.GetInode() == p.root {
+		err = p.walk.VisitChildren(ctx, node, func(ctx context.Context, child treeclient.Node) error {
+			if child.State.GetInode() == p.root {
 				return nil // The tree itself was moved below a directory that has left it.
 			}
 			return p.assignTree(ctx, child, project)
 		})
 	}
-	return node.path.wrapError("quota", ignoreRemoval(err))
+	return node.Path.WrapError("quota", treeclient.IgnoreRemoval(err))
 }
 
 // waitForStagedEntries waits for the creates and renames in directory that were staged
 // under its previous project. A listing omits them until they are decided.
 func (p *projectChange) waitForStagedEntries(ctx context.Context, directory *namespacepb.Attributes) error {
 	for _, inode := range append([]uint64{directory.Inode}, directory.Partitions...) {
-		if _, err := p.listChanges(ctx, p.client.core.Control.GetMap().GetShard(ids.Inode(inode).Slot())); err != nil {
+		if _, err := p.listChanges(ctx, p.client.Core.Control.GetMap().GetShard(ids.Inode(inode).Slot())); err != nil {
 			return err
 		}
 	}
@@ -229,18 +223,18 @@ func (p *projectChange) waitForStagedEntries(ctx context.Context, directory *nam
 // listChanges returns the changes that shard stores, after it has decided its staged mutations.
 func (p *projectChange) listChanges(ctx context.Context, shard ids.GroupID) ([]*namespacepb.ProjectChange, error) {
 	request := &namespacepb.ListMovesRequest{Group: uint32(shard), Root: uint64(p.root), FirstInode: math.MaxUint64}
-	response, err := leaderclient.Call(ctx, p.client.core.Control.GetRouter(), shard, namespacepb.ListMoves, request)
+	response, err := leaderclient.Call(ctx, p.client.Core.Control.GetRouter(), shard, namespacepb.ListMoves, request)
 	return response.GetChanges(), err
 }
 
 // mayLeaveProject reports whether one link decides the project of node. If not, it leaves it to assignSharedFiles.
-func (p *projectChange) mayLeaveProject(node treeNode) bool {
-	attributes := node.state.Attributes
+func (p *projectChange) mayLeaveProject(node treeclient.Node) bool {
+	attributes := node.State.Attributes
 	isInOtherProject := (attributes.Project != 0 || p.keepsSharedFiles) && attributes.Project != uint64(p.root)
 	if !isInOtherProject || attributes.IsDirectory() || attributes.LinkCount <= 1 {
 		return true
 	}
-	p.sharedFiles.addLink(attributes.Inode, node.entry)
+	p.sharedFiles.addLink(attributes.Inode, node.Entry)
 	return false
 }
 
@@ -259,9 +253,9 @@ func (p *projectChange) correctMoves(ctx context.Context, mayContinue func(round
 		p.changedCount.Store(0)
 		// Concurrent walks must assign the same project, because one moved directory can be below another.
 		for _, direction := range []moveDirection{directionIntoProject, directionOutOfProject} {
-			err := p.walk.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+			err := p.walk.Pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 				for _, move := range moves {
-					group.Go(func() error { return ignoreRemoval(p.correctMove(ctx, move, direction)) })
+					group.Go(func() error { return treeclient.IgnoreRemoval(p.correctMove(ctx, move, direction)) })
 				}
 				return nil
 			})
@@ -286,7 +280,7 @@ const (
 
 // correctMove gives the moved tree the project of its directory, if that change has the given direction.
 func (p *projectChange) correctMove(ctx context.Context, move *namespacepb.Move, direction moveDirection) error {
-	moved, err := p.client.meta.GetState(ctx, ids.Inode(move.Inode))
+	moved, err := p.client.Meta.GetState(ctx, ids.Inode(move.Inode))
 	if err != nil || moved.GetInode() == p.root {
 		return err
 	}
@@ -294,7 +288,7 @@ func (p *projectChange) correctMove(ctx context.Context, move *namespacepb.Move,
 	if moved.IsDirectory() {
 		parent = moved.Parent
 	}
-	directory, err := p.client.meta.GetState(ctx, ids.Inode(parent))
+	directory, err := p.client.Meta.GetState(ctx, ids.Inode(parent))
 	if err != nil || directory.Attributes.Project == moved.Attributes.Project {
 		return err
 	}
@@ -307,7 +301,7 @@ func (p *projectChange) correctMove(ctx context.Context, move *namespacepb.Move,
 		isLeaving && isShared && p.newProject == uint64(p.root) {
 		return nil
 	}
-	return p.assignTree(ctx, treeNode{state: moved}, directory.Attributes.Project)
+	return p.assignTree(ctx, treeclient.Node{State: moved}, directory.Attributes.Project)
 }
 
 // listLatestMoves returns the last move of each inode, among all shards.
@@ -322,7 +316,7 @@ func (p *projectChange) listLatestMoves(ctx context.Context) (map[uint64]*namesp
 
 // visitMoves visits the moves of all shards. Those of one inode on one shard come newest first.
 func (p *projectChange) visitMoves(ctx context.Context, visit func(*namespacepb.Move)) error {
-	control := p.client.core.Control
+	control := p.client.Core.Control
 	for _, shard := range control.GetMap().GetShards() {
 		for request := (&namespacepb.ListMovesRequest{Group: uint32(shard), Root: uint64(p.root)}); ; {
 			response, err := leaderclient.Call(ctx, control.GetRouter(), shard, namespacepb.ListMoves, request)

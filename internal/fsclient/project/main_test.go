@@ -1,0 +1,11 @@
+package project_test
+
+import (
+	"testing"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+)
+
+func TestMain(m *testing.M) {
+	testcluster.RunWithSharedCluster(m)
+}
