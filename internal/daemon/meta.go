@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/heapgoal"
+	"github.com/vulcan-fs/vulcan/internal/base/processors"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
 	"github.com/vulcan-fs/vulcan/internal/meta"
@@ -16,8 +19,12 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
+// metaHugePageBytes covers the memtables and the small objects of a metadata node.
+const metaHugePageBytes = 512 << 20
+
 // RunMeta runs a metadata node until ctx ends or the node fails.
 func RunMeta(ctx context.Context, file *config.File) error {
+	heapgoal.UseHugePages(metaHugePageBytes)
 	auditBacklog := new(audit.Backlog)
 	for {
 		current, err := applyInheritedSettings(ctx, file)
@@ -32,6 +39,8 @@ func RunMeta(ctx context.Context, file *config.File) error {
 
 func runMetaNode(parent context.Context, file *config.File, auditBacklog *audit.Backlog) error {
 	ctx, cancel := context.WithCancelCause(parent)
+	var adaptation sync.WaitGroup
+	defer adaptation.Wait()
 	defer cancel(nil)
 	auditLog, err := audit.Open(logOutput, file.Meta.AuditLogFile)
 	if err != nil {
@@ -79,6 +88,8 @@ func runMetaNode(parent context.Context, file *config.File, auditBacklog *audit.
 		if err != nil {
 			return nil, err
 		}
+		// Pebble has sized its structures for all processors by now.
+		adaptation.Go(func() { processors.AdaptCount(ctx) })
 		enrollment.ServeCertificates(p.endpoint, authority, node.RecordNames, auditLog.GetCommandLogger(), file.Meta)
 		if file.Meta.Inherit {
 			go func() { cancel(p.waitForSettings(ctx)) }()

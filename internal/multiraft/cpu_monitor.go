@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/base/processors"
 )
 
 const (
@@ -16,11 +16,14 @@ const (
 )
 
 func (host *Host) runCPUMonitor() {
-	previousCPUTime := rpc.GetProcessCPUTime()
+	previousCPUTime := processors.GetCPUTime()
 	for ctxtime.Sleep(host.ctx, cpuSampleInterval) {
-		cpuTime := rpc.GetProcessCPUTime()
+		cpuTime := processors.GetCPUTime()
 		share := (cpuTime - previousCPUTime).Seconds() / cpuSampleInterval.Seconds() / float64(runtime.GOMAXPROCS(0))
 		previousCPUTime = cpuTime
-		host.executor.submit(func() { host.node.SetCPUShortage(share >= cpuShortageShare) })
+		host.executor.submit(func() {
+			host.batcher.isEnabled = share >= cpuShortageShare
+			host.node.SetCPUShortage(host.batcher.isEnabled)
+		})
 	}
 }

@@ -116,7 +116,9 @@ func (group *Group) Propose(ctx context.Context, command []byte) (any, error) {
 // leader's in-memory state.
 func (group *Group) ProposeInTerm(ctx context.Context, term uint64, command []byte) (any, error) {
 	group.requestCount.Add(1)
-	result := group.host.runRequest(ctx, func(w core.Waiter) { group.host.node.Propose(group.id, term, command, w) })
+	result := group.host.runRequest(ctx, func(w core.Waiter) {
+		group.host.batcher.addProposal(group.id, term, command, w)
+	})
 	return result.value, result.err
 }
 

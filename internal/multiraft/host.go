@@ -50,10 +50,11 @@ type Host struct {
 	closeOnce func() error
 
 	executor executor
-	// These three are accessed in the executor only.
+	// These four are accessed in the executor only.
 	node    *core.Node
 	senders map[string]*sender
 	effects roundEffects
+	batcher proposalBatcher
 
 	nodeID    atomic.Uint32
 	clusterID atomic.Uint64
@@ -188,6 +189,7 @@ func (host *Host) finishRound() (effects roundEffects) {
 	if host.ctx.Err() == nil {
 		host.nodeID.Store(uint32(host.node.GetID()))
 		host.clusterID.Store(host.node.GetClusterID())
+		host.batcher.releaseIfDue(host.node.Propose)
 		host.node.ProcessOutputs()
 	}
 	effects, host.effects = host.effects, roundEffects{}
@@ -224,6 +226,7 @@ func (host *Host) runTicker() {
 func (host *Host) failRequestsAtStop() {
 	<-host.ctx.Done()
 	host.executor.close()
+	host.batcher.releaseBatch(host.node.Propose)
 	host.node.Close()
 	host.effects.perform()
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"runtime"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/backoff"
@@ -77,13 +76,6 @@ func newAdmissionWindow(endpoint *Endpoint) *fairqueue.Window {
 		options.SharedDelay, options.LoneDelay = 2*time.Millisecond, time.Second
 	}
 	return fairqueue.NewWindow(options)
-}
-
-// GetProcessCPUTime returns the user and system time of this process.
-func GetProcessCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (c *serverConnection) getFlow(h header) fairqueue.Flow {

@@ -96,6 +96,7 @@ func Open(options Options) (*Store, error) {
 }
 
 func (store *Store) newPebbleOptions(options Options) *pebble.Options {
+	maxCompactionCount := min(4, max(1, runtime.GOMAXPROCS(0)/2))
 	result := &pebble.Options{
 		FS:                          options.FS,
 		Logger:                      pebbleLogger{options.Logger, store},
@@ -108,7 +109,7 @@ func (store *Store) newPebbleOptions(options Options) *pebble.Options {
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               256 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
 	}
 	// Purge has to fill the manifest. A larger database still waits for as many edits as there are tables.
 	result.MaxManifestFileSize = 4 << 10
