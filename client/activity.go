@@ -5,16 +5,17 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"os/user"
-	"strconv"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/activity"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
+
+const limitListTimeout = 2 * time.Second
 
 // Activity lists what kept the cluster busiest during an interval, by
 // descending call rate. Calls that a client's cache answered do not count.
@@ -22,8 +23,11 @@ type Activity struct {
 	Clients     []Load `json:"clients"`
 	Directories []Load `json:"directories"`
 	Blocks      []Load `json:"blocks"`
-	// Users counts the metadata calls that name a user. Block transfers name none.
+	// Users lacks background work, and the block transfers of release 0.5.0.
 	Users []Load `json:"users"`
+	// Limited has the users and clients whose caps were delaying calls at the end of the interval, named as in
+	// "user 1000 (ada)" or "client login1". Their rates are those that the caps count.
+	Limited []Load `json:"limited"`
 	// SilentAddresses are the nodes whose calls are missing.
 	SilentAddresses []string `json:"silent_addresses"`
 }
@@ -36,6 +40,8 @@ type Load struct {
 	Name           string  `json:"name"`
 	CallsPerSecond float64 `json:"calls_per_second"`
 	BytesPerSecond float64 `json:"bytes_per_second"`
+	// WaitingCount is the mean number of its calls that were waiting for their turn.
+	WaitingCount float64 `json:"waiting_count"`
 }
 
 // SampleActivity watches every node for duration, at most a minute, and returns
@@ -51,6 +57,7 @@ func (c *Client) SampleActivity(ctx context.Context, duration time.Duration, lim
 			seconds := duration.Seconds()
 			loads[index] = Load{
 				getName(counter.Key), float64(counter.CallCount) / seconds, float64(counter.PayloadBytes) / seconds,
+				time.Duration(counter.WaitNanoseconds).Seconds() / seconds,
 			}
 		}
 		return loads
@@ -66,16 +73,29 @@ func (c *Client) SampleActivity(ctx context.Context, duration time.Duration, lim
 		}),
 		Blocks:          convertCounters(sample.Blocks, hex.EncodeToString),
 		Users:           convertCounters(sample.Users, formatUserKey),
+		Limited:         c.listLimited(ctx),
 		SilentAddresses: silentAddresses,
 	}, nil
 }
 
-func formatUserKey(key []byte) string {
-	uid := strconv.FormatUint(uint64(binary.BigEndian.Uint32(key)), 10)
-	if account, err := user.LookupId(uid); err == nil {
-		return fmt.Sprintf("%s (%s)", uid, account.Username)
+func formatUserKey(key []byte) string { return activity.FormatUser(binary.BigEndian.Uint32(key)) }
+
+// listLimited returns nothing if the control leader does not answer, because a sample is needed most in an outage.
+func (c *Client) listLimited(ctx context.Context) []Load {
+	loads, control := []Load{}, c.tree.Core.Control
+	if len(control.GetMap().Record().GetLimits()) == 0 {
+		return loads
 	}
-	return uid
+	ctx, cancel := context.WithTimeout(ctx, limitListTimeout)
+	defer cancel()
+	response, _ := controlclient.Call(ctx, control, controlpb.ListLimits, new(controlpb.ListLimitsRequest))
+	for _, use := range response.GetUses() {
+		if waitingCount := use.Calls.GetWaitingCount() + use.Bytes.GetWaitingCount(); waitingCount > 0 {
+			name := activity.FormatLimitSubject(use.Limit)
+			loads = append(loads, Load{name, use.Calls.GetRate(), use.Bytes.GetRate(), waitingCount})
+		}
+	}
+	return loads
 }
 
 func (c *Client) listNodeAddresses() []string {

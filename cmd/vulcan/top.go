@@ -43,15 +43,18 @@ func newTopCommand(options *globalOptions) *cobra.Command {
 func writeActivity(w io.Writer, activity client.Activity) {
 	table := newTableWriter(w)
 	writeLoads := func(heading string, loads []client.Load) {
-		fmt.Fprintf(table, "CALLS/S\tBYTES/S\t%s\n", heading)
+		fmt.Fprintf(table, "CALLS/S\tBYTES/S\tWAITING\t%s\n", heading)
 		for _, load := range loads {
-			fmt.Fprintf(table, "%.1f\t%s\t%s\n",
-				load.CallsPerSecond, humanize.IBytes(uint64(load.BytesPerSecond)), formatPath(load.Name))
+			fmt.Fprintf(table, "%.1f\t%s\t%.1f\t%s\n", load.CallsPerSecond,
+				humanize.IBytes(uint64(load.BytesPerSecond)), load.WaitingCount, formatPath(load.Name))
 		}
 		fmt.Fprintln(table)
 	}
 	writeLoads("CLIENT", activity.Clients)
 	writeLoads("USER", activity.Users)
+	if len(activity.Limited) > 0 {
+		writeLoads("LIMITED", activity.Limited)
+	}
 	writeLoads("DIRECTORY", activity.Directories)
 	writeLoads("BLOCK READ", activity.Blocks)
 	table.Flush()

@@ -21,11 +21,13 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/limits"
 	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/accesstime"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -80,7 +82,8 @@ type Client struct {
 	// Timeout is Options.Timeout, or its default.
 	Timeout time.Duration
 
-	cache *blockcache.Cache
+	throttle *limits.Throttle
+	cache    *blockcache.Cache
 	// diskCache is nil unless one is configured.
 	diskCache *blockcache.Disk
 	lastUsage usageCache
@@ -112,6 +115,8 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		Control: control, Session: session, Clock: options.Endpoint.Clock, Logger: options.Logger,
 		Timeout: options.Timeout,
 	}
+	client.throttle = newThrottle(control, options)
+	control.GetRouter().SetThrottle(client.throttle)
 	getShard := func(slot ids.Slot) ids.GroupID { return control.GetMap().GetShard(slot) }
 	client.Meta = metaclient.New(metaclient.Options{
 		Router:         control.GetRouter(),
@@ -131,6 +136,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	}
 	ctx, client.stopBackgroundCalls = context.WithCancel(context.WithoutCancel(ctx))
 	go clustertime.FollowLeader(ctx, control)
+	go client.throttle.RunReports(ctx)
 	hostName, _ := os.Hostname() // An empty name merges the reports of one certificate.
 	if client.diskCache != nil {
 		go client.followErasures(ctx, hostName, options.DiskCacheDirectory)
@@ -138,6 +144,18 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	go linkprobe.RunOnClient(ctx, control, hostName, client.Blocks.ListSuspectNodes,
 		client.Blocks.IsLinkSaturated)
 	return client, nil
+}
+
+func newThrottle(control *controlclient.Client, options Options) *limits.Throttle {
+	return limits.NewThrottle(limits.ThrottleOptions{
+		Client: options.Endpoint.Identity.Name, GetUser: options.Endpoint.Pool.GetUser, Registerer: options.Registerer,
+		GetLimits: func() []*controlpb.Limit { return control.GetMap().Record().GetLimits() },
+		ShareLimits: func(
+			ctx context.Context, request *controlpb.ShareLimitsRequest,
+		) (*controlpb.ShareLimitsResponse, error) {
+			return controlclient.Call(ctx, control, controlpb.ShareLimits, request)
+		},
+	})
 }
 
 func (c *Client) reportAccesses(ctx context.Context, request *namespacepb.ReportAccessesRequest) error {

@@ -45,6 +45,7 @@ func (c *Client) openDataPath(options Options) (err error) {
 		Timeout:          options.Timeout,
 		IsClusterFull:    func() bool { return c.Control.GetMap().Record().RefusesWrites() },
 		IsFreeingSpace:   func() bool { return c.Control.GetMap().Record().GetIsFreeingSpace() },
+		WaitForBytes:     c.throttle.WaitForBytes,
 		WaitsForOutage:   options.isOutageAwaited,
 		WriteBufferBytes: options.WriteBufferBytes,
 		Logger:           options.Logger,

@@ -7,8 +7,11 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"os/user"
 	"slices"
+	"strconv"
 
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
 
@@ -19,7 +22,7 @@ const maxKeyCount = 1 << 16
 // its keys, so the counts of a long tail are too low.
 type table map[string]*nodepb.Counter
 
-func (t table) add(key []byte, callCount, payloadBytes uint64) {
+func (t table) add(key []byte, callCount, payloadBytes uint64) *nodepb.Counter {
 	counter := t[string(key)]
 	if counter == nil {
 		if len(t) == maxKeyCount {
@@ -32,11 +35,12 @@ func (t table) add(key []byte, callCount, payloadBytes uint64) {
 	}
 	counter.CallCount += callCount
 	counter.PayloadBytes += payloadBytes
+	return counter
 }
 
 func (t table) addAll(counters []*nodepb.Counter) {
 	for _, counter := range counters {
-		t.add(counter.Key, counter.CallCount, counter.PayloadBytes)
+		t.add(counter.Key, counter.CallCount, counter.PayloadBytes).WaitNanoseconds += counter.WaitNanoseconds
 	}
 }
 
@@ -46,6 +50,23 @@ func (t table) listBusiest(limit int) []*nodepb.Counter {
 			bytes.Compare(a.Key, b.Key))
 	})
 	return counters[:min(limit, len(counters))]
+}
+
+// FormatUser returns uid, followed by the login name if this machine knows it.
+func FormatUser(uid uint32) string {
+	number := strconv.FormatUint(uint64(uid), 10)
+	if account, err := user.LookupId(number); err == nil {
+		return number + " (" + account.Username + ")"
+	}
+	return number
+}
+
+// FormatLimitSubject returns the client or the user to which limit applies.
+func FormatLimitSubject(limit *controlpb.Limit) string {
+	if limit.Client != "" {
+		return "client " + limit.Client
+	}
+	return "user " + FormatUser(limit.Uid)
 }
 
 type counterTables struct {

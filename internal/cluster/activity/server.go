@@ -72,30 +72,32 @@ func (s *sampler) countCall(call rpc.ObservedCall) {
 	if caller.Role&(pki.RoleClient|pki.RoleAdmin) == 0 {
 		return
 	}
+	waitNanoseconds := uint64(call.WaitTime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for sample := range s.samples {
-		sample.clients.add([]byte(caller.Name), 1, uint64(payloadBytes))
-		if call.User != fairqueue.NoUser {
-			sample.users.add(binary.BigEndian.AppendUint32(nil, call.User.GetUID()), 1, uint64(payloadBytes))
-		} else if user := getUser(request); user != nil {
-			sample.users.add(binary.BigEndian.AppendUint32(nil, user.Uid), 1, 0)
+		sample.clients.add([]byte(caller.Name), 1, uint64(payloadBytes)).WaitNanoseconds += waitNanoseconds
+		if user := getUser(call); user != fairqueue.NoUser {
+			key := binary.BigEndian.AppendUint32(nil, user.GetUID())
+			sample.users.add(key, 1, uint64(payloadBytes)).WaitNanoseconds += waitNanoseconds
 		}
 		if directory := getDirectory(request); directory != 0 {
-			sample.directories.add(binary.BigEndian.AppendUint64(nil, directory), 1, 0)
+			key := binary.BigEndian.AppendUint64(nil, directory)
+			sample.directories.add(key, 1, 0).WaitNanoseconds += waitNanoseconds
 		}
 		if get, isGet := request.(*storagepb.GetRequest); isGet {
-			sample.blocks.add(get.Hash, 1, uint64(payloadBytes))
+			sample.blocks.add(get.Hash, 1, uint64(payloadBytes)).WaitNanoseconds += waitNanoseconds
 		}
 	}
 }
 
-// getUser returns the user on whose behalf request was sent, or nil if it names none.
-func getUser(request rpc.Message) *namespacepb.Caller {
-	if request, hasCaller := request.(interface{ GetCaller() *namespacepb.Caller }); hasCaller {
-		return request.GetCaller()
+// getUser returns the user on whose behalf call was made. A client of release 0.5.0 names it only in some requests.
+func getUser(call rpc.ObservedCall) fairqueue.User {
+	if request, hasCaller := call.Request.(interface{ GetCaller() *namespacepb.Caller }); hasCaller &&
+		call.User == fairqueue.NoUser && request.GetCaller() != nil {
+		return fairqueue.NewUser(request.GetCaller().Uid)
 	}
-	return nil
+	return call.User
 }
 
 // getDirectory returns the directory whose entries request reads or changes, or 0.

@@ -151,6 +151,7 @@ func (c *Client) ApplyMap(update *controlpb.ClusterMap) error {
 
 func (c *Client) installMap(next *placement.Map) {
 	c.endpoint.AddRevokedNames(next.Record().RevokedNames)
+	c.endpoint.Weights.Store(next.Record().GetWeights())
 	c.endpoint.MetaAddresses.Store(next.GetReplicaAddresses(ids.ControlGroup))
 	var addresses []string
 	for _, node := range next.Record().GetMetadata().GetNodes() {

@@ -42,7 +42,7 @@ func CallLongPoll[Request, Response any](
 	ctx context.Context, router *Router, group ids.GroupID, method *rpc.Method[Request, Response],
 	request *Request, wait time.Duration,
 ) (*Response, error) {
-	result := newCall(router, group, method, request, wait).retry(ctx, nil)
+	result := newCall(router, group, method, request, wait).run(ctx)
 	return result.response, result.err
 }
 
@@ -53,7 +53,7 @@ func CallAnyVoter[Request, Response any](
 ) (*Response, error) {
 	c := newCall(router, group, method, request, 0)
 	c.allowsFollower = true
-	result := c.retry(ctx, nil)
+	result := c.run(ctx)
 	return result.response, result.err
 }
 
@@ -73,7 +73,7 @@ func CallMutation[Request, Response any](
 	ctx context.Context, router *Router, group ids.GroupID, method *rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
 	c := newCall(router, group, method, request, 0)
-	result := c.retry(ctx, nil)
+	result := c.run(ctx)
 	if fserr.Is(result.err, fserr.SessionExpired) && c.attemptCount.Load() > 1 {
 		return nil, NewUnknownOutcomeError(result.err)
 	}
@@ -100,12 +100,14 @@ type call[Request, Response any] struct {
 func newCall[Request, Response any](
 	router *Router, group ids.GroupID, method *rpc.Method[Request, Response], request *Request, wait time.Duration,
 ) *call[Request, Response] {
-	c := &call[Request, Response]{
-		router: router, group: group, method: method, request: request, wait: wait, start: time.Now(),
-		firstDeadline: ctxtime.NewDeadline(router.options.Timeout + wait),
-	}
-	c.deadline.Store(&c.firstDeadline)
+	c := &call[Request, Response]{router: router, group: group, method: method, request: request, wait: wait}
+	c.startTimeout()
 	return c
+}
+
+func (c *call[Request, Response]) startTimeout() {
+	c.start, c.firstDeadline = time.Now(), ctxtime.NewDeadline(c.router.options.Timeout+c.wait)
+	c.deadline.Store(&c.firstDeadline)
 }
 
 func (c *call[Request, Response]) restartTimeout() {

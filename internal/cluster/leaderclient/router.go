@@ -46,6 +46,7 @@ type Router struct {
 	options Options
 	// groups maps a ids.GroupID to a *groupState, and nodes an address to a *nodeState.
 	groups, nodes sync.Map
+	throttle      atomic.Pointer[Throttle]
 
 	mu struct {
 		sync.Mutex

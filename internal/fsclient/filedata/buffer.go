@@ -44,6 +44,9 @@ func (w *Writer) writeRange(ctx context.Context, data []byte, offset int64, kind
 	ctx = w.recordUser(ctx)
 	for len(data) > 0 {
 		length := min(int64(len(data)), getChunkStart(offset)+chunkSize-offset)
+		if err := w.store.waitForBytes(ctx, int(length), false); err != nil {
+			return err
+		}
 		if err := w.writeWithinChunk(ctx, data[:length], offset, kind); err != nil {
 			return err
 		}

@@ -172,6 +172,9 @@ func (s *Store) borrowRange(ctx context.Context, source Source, buffer []byte, o
 	}
 	defer taken.release()
 	buffer = buffer[:taken.end-offset]
+	if err := s.waitForBytes(ctx, len(buffer), true); err != nil {
+		return BorrowedBytes{}, err
+	}
 	requests, err := taken.planRead(ctx, buffer)
 	if err != nil {
 		return BorrowedBytes{}, err

@@ -60,11 +60,13 @@ type Blocks interface {
 
 // Options configures a Store. The fields up to WaitsForOutage are required.
 type Options struct {
-	Metadata Metadata
-	Session  *controlclient.Session
-	Blocks   Blocks
-	Cache    *blockcache.Cache
-	Clock    *hlc.Clock
+	// WaitForBytes, if not nil, precedes each read and write. It fails only if ctx ends.
+	WaitForBytes func(ctx context.Context, byteCount int, isRead bool) error
+	Metadata     Metadata
+	Session      *controlclient.Session
+	Blocks       Blocks
+	Cache        *blockcache.Cache
+	Clock        *hlc.Clock
 	// IsClusterFull reports, without blocking, whether writes must fail with ENOSPC.
 	IsClusterFull func() bool
 	// IsFreeingSpace reports, without blocking, whether a full cluster will soon accept writes again.
@@ -158,4 +160,11 @@ func (s controlSession) pinEpoch(epoch ids.Epoch) epochPin {
 		return pin
 	}
 	return nil
+}
+
+func (s *Store) waitForBytes(ctx context.Context, byteCount int, isRead bool) error {
+	if s.options.WaitForBytes == nil {
+		return nil
+	}
+	return s.options.WaitForBytes(ctx, byteCount, isRead)
 }

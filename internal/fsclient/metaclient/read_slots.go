@@ -46,6 +46,9 @@ func (s *readSlots) acquireSlot(ctx context.Context, group ids.GroupID, timeout 
 func (c *Client) waitBeforeRead(
 	ctx context.Context, inode ids.Inode, isExpired bool, checkLeases func() (isLeased, isExpired bool),
 ) (release func()) {
+	if c.router.HasCallCap(ctx) {
+		return func() {} // It would keep the slots from other users while it waits.
+	}
 	isLeased := false
 	if isExpired {
 		start := time.Now()
@@ -68,5 +71,8 @@ func (c *Client) isShardBusy(inode ids.Inode) bool {
 }
 
 func (c *Client) acquireReadSlot(ctx context.Context, inode ids.Inode) (release func()) {
+	if c.router.HasCallCap(ctx) {
+		return func() {}
+	}
 	return c.readSlots.acquireSlot(ctx, c.getShard(inode), c.router.Timeout()/4)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/cluster/limits"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/quota"
@@ -40,6 +41,8 @@ type leader struct {
 	logger  *slog.Logger
 	metrics *metrics
 	shards  *shardClient
+
+	capDivider limits.Divider
 
 	// elapsed is the leader's clock: tickInterval times the ticks of this term.
 	elapsed    atomic.Int64

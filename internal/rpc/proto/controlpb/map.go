@@ -98,6 +98,7 @@ func (x *ClusterMap) CopyHeader() *ClusterMap {
 		RestoredNs:        x.RestoredNs,
 		Coding:            x.Coding,
 		ErasureId:         x.ErasureId,
+		Limits:            x.Limits,
 	}
 }
 

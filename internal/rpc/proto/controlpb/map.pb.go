@@ -114,7 +114,9 @@ type ClusterMap struct {
 	// From format 6. Absent until erasure coding is first enabled.
 	Coding *Coding `protobuf:"bytes,40,opt,name=coding,proto3" json:"coding,omitempty"`
 	// From format 6: random, and changed by each erasure. A client then empties its disk cache.
-	ErasureId     uint64 `protobuf:"fixed64,41,opt,name=erasure_id,json=erasureId,proto3" json:"erasure_id,omitempty"`
+	ErasureId uint64 `protobuf:"fixed64,41,opt,name=erasure_id,json=erasureId,proto3" json:"erasure_id,omitempty"`
+	// From format 6: in ascending order of client, and then of uid.
+	Limits        []*Limit `protobuf:"bytes,45,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,13 @@ func (x *ClusterMap) GetErasureId() uint64 {
 		return x.ErasureId
 	}
 	return 0
+}
+
+func (x *ClusterMap) GetLimits() []*Limit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
 }
 
 // Coding is the setting of erasure coding.
@@ -824,7 +833,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\"\x86\x06\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\x1a\x16controlpb/limits.proto\"\xb5\x06\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -849,7 +858,8 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"restoredNs\x12.\n" +
 	"\x06coding\x18( \x01(\v2\x16.vulcan.control.CodingR\x06coding\x12\x1d\n" +
 	"\n" +
-	"erasure_id\x18) \x01(\x06R\terasureId\"\x9d\x01\n" +
+	"erasure_id\x18) \x01(\x06R\terasureId\x12-\n" +
+	"\x06limits\x18- \x03(\v2\x15.vulcan.control.LimitR\x06limits\"\x9d\x01\n" +
 	"\x06Coding\x12\x1d\n" +
 	"\n" +
 	"is_enabled\x18\x01 \x01(\bR\tisEnabled\x12\x19\n" +
@@ -929,21 +939,23 @@ var file_controlpb_map_proto_goTypes = []any{
 	(*RaftGroup)(nil),      // 5: vulcan.control.RaftGroup
 	(*StorageNode)(nil),    // 6: vulcan.control.StorageNode
 	(*WeightChange)(nil),   // 7: vulcan.control.WeightChange
+	(*Limit)(nil),          // 8: vulcan.control.Limit
 }
 var file_controlpb_map_proto_depIdxs = []int32{
 	3, // 0: vulcan.control.ClusterMap.metadata:type_name -> vulcan.control.MetadataLayout
 	6, // 1: vulcan.control.ClusterMap.storage_nodes:type_name -> vulcan.control.StorageNode
 	2, // 2: vulcan.control.ClusterMap.coding:type_name -> vulcan.control.Coding
-	4, // 3: vulcan.control.MetadataLayout.nodes:type_name -> vulcan.control.MetadataNode
-	5, // 4: vulcan.control.MetadataLayout.groups:type_name -> vulcan.control.RaftGroup
-	0, // 5: vulcan.control.MetadataNode.state:type_name -> vulcan.control.NodeState
-	0, // 6: vulcan.control.StorageNode.state:type_name -> vulcan.control.NodeState
-	7, // 7: vulcan.control.StorageNode.weights:type_name -> vulcan.control.WeightChange
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 3: vulcan.control.ClusterMap.limits:type_name -> vulcan.control.Limit
+	4, // 4: vulcan.control.MetadataLayout.nodes:type_name -> vulcan.control.MetadataNode
+	5, // 5: vulcan.control.MetadataLayout.groups:type_name -> vulcan.control.RaftGroup
+	0, // 6: vulcan.control.MetadataNode.state:type_name -> vulcan.control.NodeState
+	0, // 7: vulcan.control.StorageNode.state:type_name -> vulcan.control.NodeState
+	7, // 8: vulcan.control.StorageNode.weights:type_name -> vulcan.control.WeightChange
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_map_proto_init() }
@@ -951,6 +963,7 @@ func file_controlpb_map_proto_init() {
 	if File_controlpb_map_proto != nil {
 		return
 	}
+	file_controlpb_limits_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -429,12 +429,14 @@ func (x *Activity) GetUsers() []*Counter {
 }
 
 type Counter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	CallCount     uint64                 `protobuf:"varint,2,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
-	PayloadBytes  uint64                 `protobuf:"varint,3,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Key          []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	CallCount    uint64                 `protobuf:"varint,2,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	PayloadBytes uint64                 `protobuf:"varint,3,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	// The time that the calls have waited for admission.
+	WaitNanoseconds uint64 `protobuf:"varint,4,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Counter) Reset() {
@@ -484,6 +486,13 @@ func (x *Counter) GetCallCount() uint64 {
 func (x *Counter) GetPayloadBytes() uint64 {
 	if x != nil {
 		return x.PayloadBytes
+	}
+	return 0
+}
+
+func (x *Counter) GetWaitNanoseconds() uint64 {
+	if x != nil {
+		return x.WaitNanoseconds
 	}
 	return 0
 }
@@ -604,12 +613,13 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\aclients\x18\x01 \x03(\v2\x14.vulcan.node.CounterR\aclients\x126\n" +
 	"\vdirectories\x18\x02 \x03(\v2\x14.vulcan.node.CounterR\vdirectories\x12,\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x14.vulcan.node.CounterR\x06blocks\x12*\n" +
-	"\x05users\x18\x04 \x03(\v2\x14.vulcan.node.CounterR\x05users\"_\n" +
+	"\x05users\x18\x04 \x03(\v2\x14.vulcan.node.CounterR\x05users\"\x8a\x01\n" +
 	"\aCounter\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
 	"call_count\x18\x02 \x01(\x04R\tcallCount\x12#\n" +
-	"\rpayload_bytes\x18\x03 \x01(\x04R\fpayloadBytes\"\x12\n" +
+	"\rpayload_bytes\x18\x03 \x01(\x04R\fpayloadBytes\x12)\n" +
+	"\x10wait_nanoseconds\x18\x04 \x01(\x04R\x0fwaitNanoseconds\"\x12\n" +
 	"\x10ReadClockRequest\"|\n" +
 	"\fClockReading\x122\n" +
 	"\x15wall_time_nanoseconds\x18\x01 \x01(\x10R\x13wallTimeNanoseconds\x128\n" +

@@ -212,6 +212,7 @@ func (m *Counter) CloneVT() *Counter {
 	r := new(Counter)
 	r.CallCount = m.CallCount
 	r.PayloadBytes = m.PayloadBytes
+	r.WaitNanoseconds = m.WaitNanoseconds
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -498,6 +499,9 @@ func (this *Counter) EqualVT(that *Counter) bool {
 		return false
 	}
 	if this.PayloadBytes != that.PayloadBytes {
+		return false
+	}
+	if this.WaitNanoseconds != that.WaitNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -951,6 +955,11 @@ func (m *Counter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitNanoseconds))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.PayloadBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PayloadBytes))
 		i--
@@ -1203,6 +1212,9 @@ func (m *Counter) SizeVT() (n int) {
 	}
 	if m.PayloadBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PayloadBytes))
+	}
+	if m.WaitNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2160,6 +2172,25 @@ func (m *Counter) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PayloadBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitNanoseconds", wireType)
+			}
+			m.WaitNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitNanoseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,37 @@
+package leaderclient
+
+import (
+	"context"
+	"errors"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+// Throttle delays the calls of limited methods, before their timeouts start.
+type Throttle interface {
+	// WaitForCall fails only if ctx ends.
+	WaitForCall(ctx context.Context, request rpc.Message) error
+	// HasCallCap reports whether the calls with ctx may wait for longer than others of this process.
+	HasCallCap(ctx context.Context) bool
+}
+
+// SetThrottle installs the router's only throttle.
+func (r *Router) SetThrottle(throttle Throttle) { r.throttle.Store(&throttle) }
+
+// HasCallCap is that of the throttle, or false without one.
+func (r *Router) HasCallCap(ctx context.Context) bool {
+	throttle := r.throttle.Load()
+	return throttle != nil && (*throttle).HasCallCap(ctx)
+}
+
+// run is retry after the wait for the throttle.
+func (c *call[Request, Response]) run(ctx context.Context) result[Response] {
+	if throttle := c.router.throttle.Load(); throttle != nil && c.method.IsLimited() {
+		if err := (*throttle).WaitForCall(ctx, any(c.request).(rpc.Message)); err != nil {
+			return result[Response]{err: errors.Join(fserr.New(fserr.Unavailable, "the call waited for a cap"), err)}
+		}
+		c.startTimeout()
+	}
+	return c.retry(ctx, nil)
+}
