@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -60,6 +61,7 @@ func (l *leader) computeHorizon() (horizon ids.Epoch, holder ids.SessionID) {
 // runCollector runs GC cycles: on request, and otherwise periodically.
 func (l *leader) runCollector() {
 	var markDuration time.Duration
+	var lastMark markPosition
 	for {
 		retention, isRequested := l.waitForNextCycle(markDuration)
 		if !l.waitForWitnesses() {
@@ -67,11 +69,24 @@ func (l *leader) runCollector() {
 		}
 		l.logFailure("raise the epoch to the stamps of a lost cluster", l.raiseEpochToLostStamps())
 		start, mapVersion := time.Now(), l.getMap().GetVersion()
-		markStart := start
+		markStart, position := start, markPosition{}
 		cycle, err := gc.RunCycle(l.ctx, l, l.shards, retention, func(ctx context.Context) error {
 			markStart = time.Now()
-			return l.trimHistory(ctx)
+			if err := l.trimHistory(ctx); err != nil {
+				return err
+			}
+			position = markPosition{startTime: markStart, freedBytes: l.shards.freedBytes.Load()}
+			if !isRequested && l.canDeferMark(ctx, lastMark) {
+				return errMarkDeferred
+			}
+			return nil
 		})
+		if errors.Is(err, errMarkDeferred) {
+			markDuration = 0
+			l.metrics.cycles.WithLabelValues("deferred").Inc()
+			l.gcFailure.Store(nil)
+			continue
+		}
 		if reason, _ := l.findMissingWitnesses(l.getMap()); err == nil && reason != "" {
 			continue // A node restarted during the cycle.
 		}
@@ -86,6 +101,7 @@ func (l *leader) runCollector() {
 		}
 		l.metrics.recordCycle(duration, err)
 		if err == nil {
+			lastMark = position
 			l.gcFailure.Store(nil)
 			continue
 		}

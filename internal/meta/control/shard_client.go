@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -26,6 +27,8 @@ type shardClient struct {
 	// random, because the Raft terms of a restored cluster repeat those of the lost one.
 	leaderID   uint64
 	getElapsed func() time.Duration
+	// freedBytes is the sum of all ReclaimResponse.FreedBytes.
+	freedBytes atomic.Int64
 }
 
 func (c *shardClient) Count() int { return len(c.client.GetMap().GetShards()) }
@@ -47,7 +50,10 @@ func (c *shardClient) sendReclaim(
 	ctx context.Context, request *namespacepb.ReclaimRequest,
 ) (*namespacepb.ReclaimResponse, error) {
 	request.Uptime = &namespacepb.LeaderUptime{Term: c.leaderID, ElapsedNs: int64(c.getElapsed())}
-	return leaderclient.Call(ctx, c.client.GetRouter(), ids.GroupID(request.Group), namespacepb.Reclaim, request)
+	shard := ids.GroupID(request.Group)
+	response, err := leaderclient.Call(ctx, c.client.GetRouter(), shard, namespacepb.Reclaim, request)
+	c.freedBytes.Add(response.GetFreedBytes())
+	return response, err
 }
 
 func (c *shardClient) BuildMarks(

@@ -74,3 +74,14 @@ func TestOnlyAPartialUpdateThroughDraftsMarksTheSaveThatItDiscards(t *testing.T)
 	require.True(t, f.commitThroughDrafts(base, 4, "c", "d", "e").DiscardsSave)
 	require.False(t, f.commitThroughDrafts(base, 4, "f", "g", "hi").DiscardsSave)
 }
+
+func TestReclaimReportsTheBytesOfExpiredHistory(t *testing.T) {
+	f := newFile(t)
+	f.epoch = 1
+	f.overwrite("replaced")
+	f.overwrite("live")
+	f.runCycle(f.epoch+1, time.Hour)
+	reclaim := &shardpb.Command{Action: &shardpb.Command_Reclaim{Reclaim: new(namespacepb.ReclaimRequest)}}
+	require.EqualValues(t, len("replaced"), f.shard.Apply(reclaim).Reclaim.FreedBytes)
+	require.Zero(t, f.shard.Apply(reclaim).Reclaim.FreedBytes)
+}

@@ -215,6 +215,7 @@ func (e *execution) reclaimOldestBatch(
 			return 0, err
 		}
 		history.Bytes -= item.HistoryBytes
+		e.result.Reclaim.FreedBytes += item.HistoryBytes
 		history.ItemCount--
 		history.CompleteSinceNs = max(history.CompleteSinceNs, item.EndNs)
 	}

@@ -480,8 +480,10 @@ type ReclaimResponse struct {
 	ReclaimedCount uint64                 `protobuf:"varint,1,opt,name=reclaimed_count,json=reclaimedCount,proto3" json:"reclaimed_count,omitempty"`
 	More           bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// The state of the project after a trim.
-	History       *ProjectHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
-	LogIndex      uint64          `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	History  *ProjectHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	LogIndex uint64          `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// The ProjectHistory.bytes that have expired or been trimmed. Absent before format 6.
+	FreedBytes    int64 `protobuf:"varint,5,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +542,13 @@ func (x *ReclaimResponse) GetHistory() *ProjectHistory {
 func (x *ReclaimResponse) GetLogIndex() uint64 {
 	if x != nil {
 		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *ReclaimResponse) GetFreedBytes() int64 {
+	if x != nil {
+		return x.FreedBytes
 	}
 	return 0
 }
@@ -1302,12 +1311,14 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x126\n" +
 	"\x06uptime\x18\x03 \x01(\v2\x1e.vulcan.namespace.LeaderUptimeR\x06uptime\x121\n" +
 	"\x04trim\x18\x04 \x01(\v2\x1d.vulcan.namespace.HistoryTrimR\x04trim\x12,\n" +
-	"\x12previous_log_index\x18\x05 \x01(\x04R\x10previousLogIndex\"\xa7\x01\n" +
+	"\x12previous_log_index\x18\x05 \x01(\x04R\x10previousLogIndex\"\xc8\x01\n" +
 	"\x0fReclaimResponse\x12'\n" +
 	"\x0freclaimed_count\x18\x01 \x01(\x04R\x0ereclaimedCount\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12:\n" +
 	"\ahistory\x18\x03 \x01(\v2 .vulcan.namespace.ProjectHistoryR\ahistory\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"A\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x1f\n" +
+	"\vfreed_bytes\x18\x05 \x01(\x03R\n" +
+	"freedBytes\"A\n" +
 	"\x11ScanInodesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xec\x01\n" +

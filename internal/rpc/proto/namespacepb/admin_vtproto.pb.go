@@ -166,6 +166,7 @@ func (m *ReclaimResponse) CloneVT() *ReclaimResponse {
 	r.More = m.More
 	r.History = m.History.CloneVT()
 	r.LogIndex = m.LogIndex
+	r.FreedBytes = m.FreedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -628,6 +629,9 @@ func (this *ReclaimResponse) EqualVT(that *ReclaimResponse) bool {
 		return false
 	}
 	if this.LogIndex != that.LogIndex {
+		return false
+	}
+	if this.FreedBytes != that.FreedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1379,6 +1383,11 @@ func (m *ReclaimResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FreedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreedBytes))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.LogIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogIndex))
@@ -2249,6 +2258,9 @@ func (m *ReclaimResponse) SizeVT() (n int) {
 	}
 	if m.LogIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogIndex))
+	}
+	if m.FreedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FreedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3486,6 +3498,25 @@ func (m *ReclaimResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreedBytes", wireType)
+			}
+			m.FreedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FreedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
