@@ -7,6 +7,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
+// evictionSampleSize makes the cost of a new connection independent of the number of connections.
+const evictionSampleSize = 128
+
 // connectionLimit keeps the idle connections of clients from using the descriptors that a
 // node needs for its files. A client dials again when it next calls.
 type connectionLimit struct {
@@ -27,7 +30,7 @@ func newConnectionLimit() *connectionLimit {
 	return limit
 }
 
-// addConnection closes the connection that has been idle for longest, if added exceeds the limit.
+// addConnection closes the longest idle connection of a sample, if added exceeds the limit.
 func (l *connectionLimit) addConnection(added *serverConnection) {
 	if added.peer.Role&(pki.RoleMeta|pki.RoleStorage) != 0 {
 		return
@@ -36,9 +39,13 @@ func (l *connectionLimit) addConnection(added *serverConnection) {
 	defer l.mu.Unlock()
 	if len(l.mu.connections) >= l.maxCount {
 		var oldest *serverConnection
-		for c := range l.mu.connections {
+		sampleCount := 0
+		for c := range l.mu.connections { // The iteration starts at a random element.
 			if c.callCount.Load() == 0 && (oldest == nil || c.lastCallTime.Load() < oldest.lastCallTime.Load()) {
 				oldest = c
+			}
+			if sampleCount++; sampleCount == evictionSampleSize {
+				break
 			}
 		}
 		if oldest != nil {
