@@ -46,3 +46,17 @@ callers that delete on one shard, each cycle was longer than the last, and no bl
 | 8 items per log entry since the previous `Reclaim`, a timeout, and reclaiming until the next fence | Chosen. The delay is proportional to the shard's own batches |
 
 Fences still rise only between marks, so no published cycle scans after a later fence.
+
+## Cycles without garbage
+
+A cycle took 0.7 CPU seconds with 100,000 files and 2.7 with a million, with or without garbage, and 22 s with 40 million. The pause was as long as the mark, so
+a large cluster marked half of the time. By arithmetic, 600 storage nodes then download 170 GB of marks per cycle at 7 billion blocks.
+
+| Option | Judgement |
+| --- | --- |
+| Reuse the marks of a shard that has not changed | In a cluster in use every shard changes, and the sweep remains. Not built |
+| Incremental marks, or reference counts | A second way to delete a live block. Not built |
+| **Reclaim in every cycle, and mark when that has freed enough** | Chosen. A cycle could always be abandoned before its mark, so G1 to G6 need no new argument |
+
+At 30 PB and 32 GB/s, 0.1% is the garbage of 16 minutes. Counting items instead of bytes would leave one deleted file of 100 TB for hours.
+The sweep also finds missing copies and cold blocks, and repair reads the last marks, which explains the other conditions in `canDeferMark`.
