@@ -69,6 +69,14 @@ func TestWaveSurvivesTwoStorageNodesKilled(t *testing.T) {
 	runScenario(t, "wave-kill --scale 0.1")
 }
 
+func TestWaveSurvivesARunawayUser(t *testing.T) {
+	runScenario(t, "wave-runaway --scale 0.02")
+}
+
+func TestWaveSurvivesARollingRestart(t *testing.T) {
+	runScenario(t, "wave-restart --scale 0.02 --storage 5")
+}
+
 // These runs spend most of their time waiting for a fault's detection, so they are parallel and have a light load.
 func TestStatusNamesEachFault(t *testing.T) {
 	for _, faults := range []string{

@@ -61,9 +61,14 @@ func (s *session) waitForEntries(workload, directory string, count int) error {
 // newWaveScenario injects a fault after the first twentieth of a wave, and keeps it while
 // the wave finishes and other mounts read all that it saved.
 func newWaveScenario(inject func(s *session, targets []testbed.Node) error) func(*session) error {
+	return newDelayedWaveScenario(1.0/20, inject)
+}
+
+// newDelayedWaveScenario is newWaveScenario for a fault after the given fraction of the wave.
+func newDelayedWaveScenario(fraction float64, inject func(*session, []testbed.Node) error) func(*session) error {
 	return func(s *session) error {
 		report, err := s.runBench(func() error {
-			if err := s.waitForEntries("wave", "run", 1+int(waveEntryCount/20*s.options.Scale)); err != nil {
+			if err := s.waitForEntries("wave", "run", 1+int(waveEntryCount*fraction*s.options.Scale)); err != nil {
 				return err
 			}
 			return inject(s, s.chooseFaultTargets())

@@ -94,6 +94,9 @@ var scenarios = addPartialFaultScenarios(map[string]scenario{
 	"wave-partition": {run: newWaveScenario((*session).Partition)},
 	"wave-slow":      {run: newWaveScenario((*session).slowOneStorageNode)},
 	"wave-repair":    {run: newWaveScenario((*session).repairAndCollect)},
+	"wave-peak-kill": {run: newDelayedWaveScenario(1.0/3, (*session).Kill)},
+	"wave-restart":   {run: (*session).runRollingRestart, configure: discardHistory},
+	"wave-runaway":   {run: (*session).runRunaway},
 	"wave-overload":  {run: (*session).runOverload, configure: discardHistory},
 
 	"wave-mount-saturated":   {run: (*session).runSaturatedMount, configure: discardHistory},

@@ -26,6 +26,8 @@ type Report struct {
 	Phases  []Statistics       `json:"phases"`
 	// Calls describes the system calls of the timed phases, by descending total time.
 	Calls []Statistics `json:"calls"`
+	// CallP999Milliseconds is the 99.9th percentile of all those calls together.
+	CallP999Milliseconds float64 `json:"call_p999_ms"`
 	Outcome
 }
 
@@ -52,12 +54,13 @@ type Statistics struct {
 	Name  string `json:"name"`
 	Count int64  `json:"count"`
 	// Seconds is the time to the last operation of a phase, or the sum of a call's latencies.
-	Seconds         float64 `json:"seconds"`
-	RatePerSecond   float64 `json:"rate_per_second,omitempty"`
-	BytesPerSecond  float64 `json:"bytes_per_second,omitempty"`
-	P50Milliseconds float64 `json:"p50_ms"`
-	P99Milliseconds float64 `json:"p99_ms"`
-	MaxMilliseconds float64 `json:"max_ms"`
+	Seconds          float64 `json:"seconds"`
+	RatePerSecond    float64 `json:"rate_per_second,omitempty"`
+	BytesPerSecond   float64 `json:"bytes_per_second,omitempty"`
+	P50Milliseconds  float64 `json:"p50_ms"`
+	P99Milliseconds  float64 `json:"p99_ms"`
+	P999Milliseconds float64 `json:"p999_ms"`
+	MaxMilliseconds  float64 `json:"max_ms"`
 }
 
 // Err returns an error if a job failed or an answer was wrong.
@@ -106,8 +109,17 @@ func (r *Report) addMeasurements(workers []measurements) (err error) {
 	if r.Phases, err = mergeSeries(phases); err != nil {
 		return err
 	}
-	r.Calls, err = mergeSeries(calls)
+	if r.Calls, err = mergeSeries(calls); err != nil {
+		return err
+	}
 	slices.SortFunc(r.Calls, func(a, b Statistics) int { return cmp.Compare(b.Seconds, a.Seconds) })
+	for index := range calls {
+		calls[index].Name = ""
+	}
+	all, err := mergeSeries(calls)
+	if len(all) > 0 {
+		r.CallP999Milliseconds = all[0].P999Milliseconds
+	}
 	return err
 }
 
@@ -140,12 +152,13 @@ func mergeSeries(all []seriesData) ([]Statistics, error) {
 
 func computeStatistics(total seriesData, microseconds *hdrhistogram.Histogram) Statistics {
 	s := Statistics{
-		Name:            total.Name,
-		Count:           microseconds.TotalCount(),
-		Seconds:         microseconds.Mean() * float64(microseconds.TotalCount()) / 1e6,
-		P50Milliseconds: float64(microseconds.ValueAtQuantile(50)) / 1000,
-		P99Milliseconds: float64(microseconds.ValueAtQuantile(99)) / 1000,
-		MaxMilliseconds: float64(microseconds.Max()) / 1000,
+		Name:             total.Name,
+		Count:            microseconds.TotalCount(),
+		Seconds:          microseconds.Mean() * float64(microseconds.TotalCount()) / 1e6,
+		P50Milliseconds:  float64(microseconds.ValueAtQuantile(50)) / 1000,
+		P99Milliseconds:  float64(microseconds.ValueAtQuantile(99)) / 1000,
+		MaxMilliseconds:  float64(microseconds.Max()) / 1000,
+		P999Milliseconds: float64(microseconds.ValueAtQuantile(99.9)) / 1000,
 	}
 	if total.Elapsed > 0 {
 		s.Seconds = total.Elapsed.Seconds()
@@ -164,6 +177,7 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "%s: %s\n", strings.ReplaceAll(name, "_", " "), formatNumber(r.Figures[name]))
 	}
 	if call := r.LongestCall; call.Name != "" {
+		fmt.Fprintf(output, "p99.9 of all calls: %s ms\n", formatNumber(r.CallP999Milliseconds))
 		fmt.Fprintf(output, "longest call: %s ms (%s %s)\n", formatNumber(call.Milliseconds), call.Name, call.Path)
 	}
 	fmt.Fprintf(output, "failed jobs: %d\nwrong answers: %d\n", r.FailedJobs, r.WrongAnswers)
