@@ -28,7 +28,7 @@ func (l *Leader) Lookup(
 	if err == nil {
 		response.Lease = l.grantValues(request.Lease, func(o *offer) {
 			o.addName(request.Lease, ids.Inode(request.Directory), request.Name)
-			o.addPopularSubtree(ids.Inode(request.Directory), l.options.PopularRequestCount)
+			o.addPopularSubtree(l.options.PopularRequestCount)
 		})
 		l.grantUnleasedTarget(request.Lease, response)
 		l.recordUnleasedRead(request.Lease, response.Lease, response.State.GetAttributes())
@@ -51,6 +51,7 @@ func (l *Leader) GetInode(
 	update := l.grantValues(request.Lease, func(o *offer) {
 		if request.Lease.ReadTimeNs == 0 { // Unlike a state key, a reader key delays no rename or unlink.
 			o.addInode(request.Lease, state.Attributes)
+			o.addPopularSubtree(l.options.PopularRequestCount)
 		}
 	})
 	if inode := ids.Inode(request.Inode); update != nil && request.Lease.ReadTimeNs != 0 {

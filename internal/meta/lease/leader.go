@@ -66,9 +66,9 @@ func NewLeader(options Options) *Leader {
 		runtime: options.Runtime, duration: options.Duration, notifyHolder: options.NotifyHolder,
 		contentionPeriod: cmp.Or(options.ContentionPeriod, defaultContentionPeriod),
 		holders:          make(map[HolderID]*holder), records: make(map[leasepb.Key]*keyRecord),
-		grantedDuration: options.Duration,
-		stable:          stableInodes{recorded: make(map[ids.Inode]bool), refused: make(map[ids.Inode]bool)},
-		popular:         popularKeys{expiries: make(map[uint32]time.Duration)},
+		grantedDuration: options.Duration, subtrees: make(map[ids.Inode]*subtree),
+		stable:  stableInodes{recorded: make(map[ids.Inode]bool), refused: make(map[ids.Inode]bool)},
+		popular: popularKeys{expiries: make(map[uint32]time.Duration)},
 	}}
 	if l.isFormatSupported() {
 		duration := time.Duration(options.Machine.GetShardRecord().LeaseDurationNs)

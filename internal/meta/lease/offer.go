@@ -27,21 +27,19 @@ type offer struct {
 	unchangedInodes []unchangedInode
 	// pathKeys has the path keys that the client has requested. values may lack them.
 	pathKeys []leasepb.Key
-	// isPrefetching means that the client has not requested the values that follow.
-	isPrefetching bool
+	// subtree is nil, or has further values that the client has not requested.
+	subtree *subtree
 }
 
 type offeredValue struct {
-	key          leasepb.Key
-	ctimeNs      int64
-	grant        *namespacepb.LeaseGrant
-	isPrefetched bool
+	key     leasepb.Key
+	ctimeNs int64
+	grant   *namespacepb.LeaseGrant
 }
 
 func (o *offer) addValue(key leasepb.Key, attributes *namespacepb.Attributes, grant *namespacepb.LeaseGrant) {
 	grant.Key = key.Encode()
-	o.values = append(o.values,
-		offeredValue{key: key, ctimeNs: attributes.CtimeNs, grant: grant, isPrefetched: o.isPrefetching})
+	o.values = append(o.values, offeredValue{key: key, ctimeNs: attributes.CtimeNs, grant: grant})
 }
 
 // addName offers a name, its directory and, if it is on this shard, its inode.
@@ -188,22 +186,35 @@ func (l *Leader) grantValues(
 	}
 	lease := heldLease{h, o.mutationCount}
 	update.RevalidatedInodes = o.grantUnchangedLocked(lease)
-	refusedDirectories := make(map[ids.Inode]bool)
+	var refused refusedDirectories
 	for _, value := range o.values {
-		if refusedDirectories[value.key.Inode] {
+		isGranted, isLong := l.grantValueLocked(o.start, lease, value, now, &refused)
+		if !isGranted {
 			continue
 		}
-		isGranted, isLong := l.grantLocked(o.start, lease, value.key, value.ctimeNs, now)
-		if value.grant.IsLong = isLong; isGranted {
-			update.Grants = append(update.Grants, value.grant)
-			if value.key.Kind == leasepb.KindContents && !value.isPrefetched {
-				l.recordContentsRequestLocked(value.key.Inode, isLong)
-			} else if slices.Contains(o.pathKeys, value.key) {
-				l.recordPathRequestLocked(value.key, lease, l.options.PopularRequestCount, now)
-			}
-		} else if value.key.Kind == leasepb.KindDirectory {
-			refusedDirectories[value.key.Inode] = true
+		value.grant.IsLong, update.Grants = isLong, append(update.Grants, value.grant)
+		if value.key.Kind == leasepb.KindContents {
+			l.recordContentsRequestLocked(value.key.Inode, isLong, l.options.PopularRequestCount, now)
+		} else if slices.Contains(o.pathKeys, value.key) {
+			l.recordPathRequestLocked(value.key, lease, l.options.PopularRequestCount, now)
 		}
 	}
+	update.Grants = l.grantSubtreeLocked(o.subtree, lease, now, update.Grants)
 	return update
+}
+
+// refusedDirectories has the directories of one response whose own key was refused, and with it all others.
+type refusedDirectories []ids.Inode
+
+func (t *table) grantValueLocked(
+	start readStart, lease heldLease, value offeredValue, now time.Duration, refused *refusedDirectories,
+) (isGranted, isLong bool) {
+	if slices.Contains(*refused, value.key.Inode) {
+		return false, false
+	}
+	isGranted, isLong = t.grantLocked(start, lease, value.key, value.ctimeNs, now)
+	if !isGranted && value.key.Kind == leasepb.KindDirectory {
+		*refused = append(*refused, value.key.Inode)
+	}
+	return isGranted, isLong
 }

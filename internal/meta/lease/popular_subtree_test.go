@@ -100,3 +100,37 @@ func TestRecallResetsPopularity(t *testing.T) {
 	require.True(t, f.CanGrant(2, key))
 	require.NotContains(t, f.leaseName(2, "package0"), key)
 }
+
+func TestClientsThatStartTogetherGetTheWholeTree(t *testing.T) {
+	for _, interval := range []time.Duration{time.Millisecond, time.Second} {
+		f := newFixture(t, version.NewestFormat)
+		paths := f.createBinaryTree(root, 5)
+		for holder := range uint64(lease.DefaultPopularRequestCount) {
+			f.resolveWithEmptyCache(100+holder, [][]string{{"package0"}})
+			f.cluster.AdvanceClock(interval)
+		}
+		isBurst := interval == time.Millisecond
+		require.Equal(t, isBurst, len(f.resolveWithEmptyCache(1, paths)) == 1, "interval=%v", interval)
+	}
+}
+
+func TestN5SharedSubtreeGrantsNoChangedValue(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	f.cluster.Shards[0].LeaseDuration = time.Millisecond // The change does not outlast the subtree.
+	f.cluster.AdvanceClock(time.Minute)
+	f.startTerm()
+	f.cluster.AdvanceClock(time.Minute)
+	f.makePathsPopular(f.createBinaryTree(root, 1))
+	directory, err := f.client.Lookup(root, "package1")
+	require.NoError(t, err)
+	file, err := f.client.Lookup(directory.Inode, "module0")
+	require.NoError(t, err)
+	key := leasepb.MakeStateKey(ids.Inode(file.Inode))
+	require.Contains(t, f.leaseName(1, "package0"), key)
+	require.NotContains(t, f.leaseName(1, "package0"), key, "the same client gets the subtree once")
+
+	f.measureMutation(&namespacepb.Commit{Inode: file.Inode, Size: 7})
+	require.NotContains(t, f.leaseName(2, "package0"), key)
+	f.cluster.AdvanceClock(100 * time.Millisecond)
+	require.EqualValues(t, 7, f.leaseName(3, "package0")[key].GetState().GetAttributes().GetSize())
+}

@@ -2,12 +2,13 @@ package lease
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
 // Each lease of a client with a bad link delays another client's change. A holder whose acknowledgements
 // keep taking far longer than the shard's median therefore gets no new lease on an inode that has changed
-// within DefaultStablePeriod. Overload raises the median, so it does not withdraw the leases that relieve it.
+// recently. Overload raises the median, so it does not withdraw the leases that relieve it.
 const (
 	// A recall is late after lateRecallFactor times the median plus lateRecallMargin.
 	lateRecallFactor = 4
@@ -16,9 +17,13 @@ const (
 	initialRecallLatency = 2 * time.Millisecond
 	medianStepDivisor    = 16
 	// A late recall adds lateRecallScore to the holder's score, and another subtracts 1. The
-	// restriction starts at restrictionScore, and ends after restrictionDuration or at half that score.
-	lateRecallScore     = 2
-	restrictionScore    = 3 * lateRecallScore
+	// restriction starts at restrictionScore, and ends early at half that score.
+	lateRecallScore  = 2
+	restrictionScore = 3 * lateRecallScore
+	// A restriction lasts restrictionFactor times the lowest latency of its late recalls, up to restrictionDuration,
+	// and covers the inodes that have changed within twice that time. A machine that was briefly short of CPU has late
+	// recalls too, and must not resolve each path component of a new software tree with a call for 30 s.
+	restrictionFactor   = 30
 	restrictionDuration = 30 * time.Second
 )
 
@@ -26,8 +31,14 @@ const (
 type recallHistory struct {
 	score                           int
 	lastSampleTime, restrictedUntil time.Duration
+	// lateLatencies has the latencies of the latest late recalls.
+	lateLatencies [restrictionScore / lateRecallScore]time.Duration
 	// totalKernelWait is from the last acknowledgement, which has raised it by lastKernelWait.
 	totalKernelWait, lastKernelWait time.Duration
+}
+
+func (h *recallHistory) getRestrictionDuration() time.Duration {
+	return min(restrictionFactor*slices.Min(h.lateLatencies[:]), restrictionDuration)
 }
 
 func (h *recallHistory) recordKernelWait(total time.Duration) {
@@ -49,11 +60,13 @@ func (t *table) recordRecallWait(h *holder, start time.Duration) {
 	history.lastSampleTime, history.lastKernelWait = now, 0
 	if latency > lateRecallFactor*median+lateRecallMargin {
 		history.score = min(history.score+lateRecallScore, restrictionScore)
+		copy(history.lateLatencies[1:], history.lateLatencies[:])
+		history.lateLatencies[0] = latency
 	} else {
 		history.score = max(history.score-1, 0)
 	}
 	if history.score == restrictionScore {
-		history.restrictedUntil = now + restrictionDuration
+		history.restrictedUntil = now + history.getRestrictionDuration()
 	} else if history.score <= restrictionScore/2 {
 		history.restrictedUntil = 0
 	}
@@ -61,5 +74,6 @@ func (t *table) recordRecallWait(h *holder, start time.Duration) {
 
 // isRestrictedLocked reports whether h gets no lease on an inode with the change time ctimeNs.
 func (t *table) isRestrictedLocked(h *holder, ctimeNs int64, now time.Duration) bool {
-	return now < h.recallHistory.restrictedUntil && t.runtime.Now()-ctimeNs < int64(DefaultStablePeriod)
+	return now < h.recallHistory.restrictedUntil &&
+		t.runtime.Now()-ctimeNs < int64(2*h.recallHistory.getRestrictionDuration())
 }

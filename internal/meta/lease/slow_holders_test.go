@@ -54,6 +54,19 @@ func TestOverloadRestrictsNoHolder(t *testing.T) {
 	}
 }
 
+func TestBriefStallRestrictsAHolderOnlyBriefly(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	f.client.CreateFile(root, "module")
+	f.cluster.AdvanceClock(5 * time.Second)
+	f.recordWaits(1, 2, 500*time.Millisecond)
+	f.recordWaits(1, 1, 30*time.Millisecond)
+	require.NotEmpty(t, f.leaseName(1, "module"), "a directory that is a few seconds old")
+	f.client.CreateFile(root, "output")
+	require.Empty(t, f.leaseName(1, "output"))
+	f.cluster.AdvanceClock(time.Second)
+	require.NotEmpty(t, f.leaseName(1, "output"))
+}
+
 func TestFastAcknowledgementsEndARestriction(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
 	f.client.CreateFile(root, "file")

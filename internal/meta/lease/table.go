@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
@@ -49,6 +50,7 @@ type table struct {
 	// medianRecallLatency is an estimate over all holders, or 0 before the first recall.
 	medianRecallLatency time.Duration
 	popular             popularKeys
+	subtrees            map[ids.Inode]*subtree
 	// unreportedReadsEnd is the monotonic time until which clients may read files without leases or reports, or 0.
 	unreportedReadsEnd atomic.Int64
 	// removedHolderUseTime is the latest holder.lastUseTime.
@@ -63,8 +65,7 @@ type keyRecord struct {
 	isBroadcast  bool
 	holderBitmap *big.Int
 	popularity   popularity
-	// contentsRequestCount is the number of grants of contents since the last recall, prefetches excluded.
-	contentsRequestCount int
+	demand       contentsDemand
 	// attributeHash, if not 0, belongs to the inode of a stable key that was revalidated and not recalled since.
 	attributeHash uint64
 	// pending has the recalls that may be unacknowledged.
@@ -256,7 +257,7 @@ func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now
 		}
 		record.holderBitmap, record.removedHolderUseTime = nil, t.removedHolderUseTime
 	}
-	record.holders, record.isBroadcast, record.attributeHash, record.contentsRequestCount = nil, false, 0, 0
+	record.holders, record.isBroadcast, record.attributeHash, record.demand = nil, false, 0, contentsDemand{}
 	if len(leases) == 0 {
 		return
 	}
@@ -296,6 +297,7 @@ func (t *table) removeExpired() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := t.runtime.ReadMonotonicClock()
+	t.removeUnusedSubtreesLocked(now)
 	for range t.unleased.Len() {
 		t.retireLocked(t.unleased.Front().Value.(*keyRecord), now)
 	}

@@ -8,10 +8,15 @@ const (
 )
 
 // CopyGrowthGrant gives the growth grant of state to the leased state of the same inode. Both may be nil.
+// It replaces the grant, which other updates may share.
 func (update *LeaseUpdate) CopyGrowthGrant(state *InodeState) {
-	for _, grant := range update.GetGrants() {
-		if grant.State != nil && grant.State.Attributes.Inode == state.GetAttributes().GetInode() {
-			grant.State.GrowthGrantBytes = state.GrowthGrantBytes
+	if state.GetGrowthGrantBytes() == 0 {
+		return
+	}
+	for index, grant := range update.GetGrants() {
+		if grant.State != nil && grant.State.Attributes.Inode == state.Attributes.GetInode() {
+			update.Grants[index] = grant.CloneVT()
+			update.Grants[index].State.GrowthGrantBytes = state.GrowthGrantBytes
 		}
 	}
 }
