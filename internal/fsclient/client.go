@@ -23,6 +23,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/limits"
 	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
+	"github.com/vulcan-fs/vulcan/internal/cluster/preconnect"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/accesstime"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
@@ -136,6 +137,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	}
 	ctx, client.stopBackgroundCalls = context.WithCancel(context.WithoutCancel(ctx))
 	go clustertime.FollowLeader(ctx, control)
+	go preconnect.ConnectMetadataNodes(ctx, options.Endpoint.Pool.Connect, control.GetMap().Record().GetMetadata())
 	go client.throttle.RunReports(ctx)
 	hostName, _ := os.Hostname() // An empty name merges the reports of one certificate.
 	if client.diskCache != nil {

@@ -142,6 +142,11 @@ func (p *Pool) addConnectionLocked(route route) []*clientConnection {
 	return p.mu.connections[route]
 }
 
+// Connect makes sure that an ordinary call to address needs no handshake.
+func (p *Pool) Connect(ctx context.Context, address string) error {
+	return p.connectRoute(ctx, route{address: address, lane: laneSmall})
+}
+
 // ConnectBulk makes sure that a bulk call to address needs no handshake. It counts as a use of the connection.
 func (p *Pool) ConnectBulk(ctx context.Context, address string) (hasDialed bool, err error) {
 	hasDialed = !p.IsBulkConnected(address)

@@ -1,15 +1,17 @@
-// Package preconnect keeps a mount connected to every storage node, so that no job waits for a TLS
-// handshake. A job's blocks are spread over dozens of nodes, which a mount rarely meets twice.
+// Package preconnect dials nodes before a job needs them, so that it waits for no TLS handshake. A job's blocks
+// are spread over dozens of storage nodes, which a mount rarely meets twice, and its paths over several metadata nodes.
 package preconnect
 
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	// that start together with the mount, and the later ones spread the handshakes of a restarted node.
 	minRoundInterval = time.Second
 	maxRoundInterval = 30 * time.Second
+	// metadataDialDelay outlasts most commands, which need only a few nodes.
+	metadataDialDelay = 500 * time.Millisecond
 )
 
 // Pool is the part of rpc.Pool that this package uses.
@@ -41,9 +45,35 @@ func MaintainConnections(ctx context.Context, pool Pool, listNodes func() []*pla
 			start := time.Now()
 			// A failure is left to the next round, or to the call that needs the node.
 			if hasDialed, _ := pool.ConnectBulk(ctx, nodes[index].Address); hasDialed {
-				ctxtime.Sleep(ctx, min(max(pauseFactor*time.Since(start), minDialPause), maxDialPause))
+				pauseAfterDial(ctx, start)
 			}
 		}
 		ctxtime.Sleep(ctx, interval/2+rand.N(interval))
 	}
+}
+
+// ConnectMetadataNodes dials each node that should lead a shard once, in random order. A path would otherwise
+// meet the handshakes of its nodes in sequence, each behind those of all clients that start with it.
+func ConnectMetadataNodes(
+	ctx context.Context, connect func(ctx context.Context, address string) error, layout *controlpb.MetadataLayout,
+) {
+	var addresses []string
+	for _, group := range layout.GetGroups() {
+		if len(group.NodeIds) > 0 {
+			addresses = append(addresses, layout.Nodes[group.NodeIds[0]-1].Address)
+		}
+	}
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+	ctxtime.Sleep(ctx, metadataDialDelay)
+	for _, index := range rand.Perm(len(addresses)) {
+		if start := time.Now(); ctx.Err() == nil {
+			_ = connect(ctx, addresses[index]) // A failure is left to the call that needs the node.
+			pauseAfterDial(ctx, start)
+		}
+	}
+}
+
+func pauseAfterDial(ctx context.Context, start time.Time) {
+	ctxtime.Sleep(ctx, min(max(pauseFactor*time.Since(start), minDialPause), maxDialPause))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 type fakePool struct {
@@ -37,6 +38,25 @@ func TestDialRateFollowsTheHandshakeDuration(t *testing.T) {
 			pool := &fakePool{dialDuration: dialDuration, connected: make(map[string]bool)}
 			MaintainConnections(ctx, pool, func() []*placement.Node { return nodes })
 			require.Len(t, pool.connected, expectedCount)
+		})
+	}
+}
+
+func TestOnlyALastingClientDialsThePreferredLeaders(t *testing.T) {
+	layout := &controlpb.MetadataLayout{
+		Nodes:  []*controlpb.MetadataNode{{Address: "first"}, {Address: "follower"}, {Address: "third"}},
+		Groups: []*controlpb.RaftGroup{{NodeIds: []uint32{1, 2}}, {NodeIds: []uint32{3, 2}}, {NodeIds: []uint32{1, 2}}},
+	}
+	for lifetime, expected := range map[time.Duration][]string{time.Second / 10: nil, time.Minute: {"first", "third"}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), lifetime)
+			defer cancel()
+			var dialed []string
+			ConnectMetadataNodes(ctx, func(_ context.Context, address string) error {
+				dialed = append(dialed, address)
+				return nil
+			}, layout)
+			require.ElementsMatch(t, expected, dialed)
 		})
 	}
 }
