@@ -69,3 +69,19 @@ func TestBulkCallsDoNotWaitBehindLargeTransfersOfOthers(t *testing.T) {
 	require.NotSame(t, first, foreign)
 	require.NotSame(t, small, foreign)
 }
+
+func TestBusyConnectionGetsItsSideRouteInAdvance(t *testing.T) {
+	f := newFixture(t)
+	pool, large := f.client.Pool, transfer{isLarge: true}
+	busy := pool.chooseSeparateConnection(route{address: f.address, lane: laneBulk}, large)
+	require.Eventually(t, func() bool {
+		side := pool.getFirstConnection(route{address: f.address, lane: laneBulk, side: transfer{isSmall: true}})
+		return side != nil && side.isEstablished()
+	}, time.Minute, time.Millisecond)
+	busy.endTransfer(large)
+	require.Eventually(t, func() bool {
+		pool.mu.Lock()
+		defer pool.mu.Unlock()
+		return !pool.mu.isWatchingLink
+	}, time.Minute, time.Millisecond)
+}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 )
@@ -41,7 +42,13 @@ func (p *Pool) chooseSeparateConnection(main route, t transfer) *clientConnectio
 	}
 	if t.isLarge {
 		chosen.largeTransferUser = t.user
-		chosen.largeTransferCount.Add(1)
+		if chosen.largeTransferCount.Add(1) == 1 {
+			chosen.linkCheck.busyTime = time.Now()
+		}
+		if !p.mu.isWatchingLink {
+			p.mu.isWatchingLink = true
+			go p.watchBusyLink()
+		}
 	}
 	return chosen
 }

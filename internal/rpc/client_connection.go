@@ -23,6 +23,9 @@ type clientConnection struct {
 	// largeTransferCount counts the large transfers, all of largeTransferUser, which the pool's mutex guards.
 	largeTransferCount atomic.Int32
 	largeTransferUser  fairqueue.User
+	linkCheck          linkCheckState
+	// sentBytes is a length of the outgoing stream that the kernel is known to have sent.
+	sentBytes atomic.Uint64
 	// unusedTime grows with each sweep, until a caller acquires the connection.
 	// The pool's mutex guards it.
 	unusedTime time.Duration

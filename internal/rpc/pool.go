@@ -38,7 +38,8 @@ type Pool struct {
 
 	mu struct {
 		sync.Mutex
-		connections map[route][]*clientConnection
+		connections    map[route][]*clientConnection
+		isWatchingLink bool
 	}
 }
 

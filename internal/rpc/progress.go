@@ -83,6 +83,18 @@ func (p *Progress) GetLastTime() time.Time {
 	return p.lastTime
 }
 
+// MeasureQueueingDelay returns by how much the recent round trips of the call's connection exceed its fastest.
+func (p *Progress) MeasureQueueingDelay() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.connection != nil {
+		if info := p.connection.readTCPInfo(); info != nil && info.Rtt > info.Min_rtt {
+			return time.Duration(info.Rtt-info.Min_rtt) * time.Microsecond
+		}
+	}
+	return 0
+}
+
 func (p *Progress) advanceLocked(progressTime time.Time) {
 	if progressTime.After(p.lastTime) {
 		p.lastTime = progressTime

@@ -94,6 +94,8 @@ type quorum struct {
 	hasTrialToken bool
 	// hasSlot is true while the operation counts against its window.
 	hasSlot bool
+	// congestedCount is the number of successful attempts that have met maxQueueingDelay.
+	congestedCount int
 	// hasHedgedTransfer is set by the hedge of an attempt that was progressing.
 	hasHedgedTransfer bool
 
@@ -318,6 +320,7 @@ func (q *quorum) recordResult(finished *attempt) {
 		q.recordError(finished, now)
 		return
 	}
+	q.recordQueueingDelay(finished)
 	latency := q.getLatency(finished, now)
 	if !finished.isLate {
 		q.tracker.recordRecovery(finished.node.ID)

@@ -17,6 +17,9 @@ const (
 	maxWindowSize     = 1024
 	// slowTransferDuration is the least duration of a transfer that shrinks the window.
 	slowTransferDuration = 2 * time.Second
+	// An upload that has met maxQueueingDelay on the way to each of its nodes shrinks the window too, to its
+	// initial size. The client's link is full then, and the window's queue is fair, unlike that of a connection.
+	maxQueueingDelay = 2 * time.Millisecond
 	// saturationDelay is the age at which a progressing operation shows that the client fills its link.
 	saturationDelay = 10 * time.Second
 	// maxTransferPause is the longest time without progress that an attempt can attribute to packet loss.
@@ -51,12 +54,15 @@ func newTransferWindow(getWeights func() *fairqueue.Weights) *transferWindow {
 }
 
 // releaseSlot shrinks the window if the link has delayed the operation, and otherwise enlarges it.
-func (w *transferWindow) releaseSlot(isSlow bool) {
+func (w *transferWindow) releaseSlot(isSlow, isCongested bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if isSlow {
-		w.size = max(min(w.size, w.slots.GetUsedCost())*3/4, minWindowSize)
-	} else {
+	switch usedCount := w.slots.GetUsedCost(); {
+	case isSlow:
+		w.size = max(min(w.size, usedCount)*3/4, minWindowSize)
+	case isCongested:
+		w.size = max(min(w.size, usedCount)*3/4, min(w.size, initialWindowSize))
+	default:
 		w.size = min(w.size+1, maxWindowSize)
 	}
 	w.slots.SetSize(w.size)
@@ -131,7 +137,14 @@ func (q *quorum) enterWindow(ctx context.Context) (err error) {
 func (q *quorum) leaveWindow(isSlow bool) {
 	if q.hasSlot {
 		q.hasSlot = false
-		q.window.releaseSlot(isSlow)
+		q.window.releaseSlot(isSlow, q.congestedCount >= q.requiredCount)
+	}
+}
+
+// recordQueueingDelay follows each successful attempt.
+func (q *quorum) recordQueueingDelay(finished *attempt) {
+	if q.hasSlot && q.isWrite() && finished.progress.MeasureQueueingDelay() >= maxQueueingDelay {
+		q.congestedCount++
 	}
 }
 
