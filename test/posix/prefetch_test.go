@@ -16,6 +16,7 @@ func TestPrefetchedValuesAreNeverStale(t *testing.T) {
 		testWalkSeesChangeOfPrefetchedDirectory,
 		testReaderSeesChangeOfPrefetchedSibling,
 		testStatSeesChangeOfPrefetchedHardLink,
+		testStatOfADirectoryAfterAnOwnChangeNeedsNoRead,
 		testStatSeesChangeOfPrefetchedNameInALargeDirectory,
 	)
 }
@@ -105,4 +106,21 @@ func testStatSeesChangeOfPrefetchedNameInALargeDirectory(t *testing.T, f fixture
 	require.NoError(t, os.Remove(a+"/2002"))
 	require.EqualValues(t, len("changed"), statPath(t, b+"/2001").Size)
 	require.NoFileExists(t, b+"/2002")
+}
+
+func testStatOfADirectoryAfterAnOwnChangeNeedsNoRead(t *testing.T, f fixture) {
+	a, b := f.getPaths("directory")
+	require.NoError(t, os.Mkdir(a, 0o755))
+	attempt := 0
+	waitUntil(t, "a stat after a create needs no read", func() bool {
+		attempt++
+		before := statPath(t, a)
+		saveFile(t, fmt.Sprint(a, "/", attempt), "")
+		return f.countMetadataCalls(t, "read", func() {
+			after := statPath(t, a)
+			require.Greater(t, after.Mtim.Nano(), before.Mtim.Nano())
+		}) == 0
+	})
+	saveFile(t, b+"/remote", "")
+	require.Equal(t, statPath(t, b).Mtim, statPath(t, a).Mtim)
 }

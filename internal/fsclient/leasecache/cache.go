@@ -48,6 +48,8 @@ type Cache struct {
 	releaseHook atomic.Pointer[func(leasepb.Key)]
 	// isBatchRequested is set from RequestBatch until FinishBatch.
 	isBatchRequested atomic.Bool
+	// examinedDirectories is a hash table of the latest arguments of RecordDirectoryStat.
+	examinedDirectories [61]atomic.Uint64
 	// releaseMutex serializes ReleaseRecalledKeys. It is acquired before mu.
 	releaseMutex sync.Mutex
 

@@ -2,6 +2,7 @@ package leasecache
 
 import (
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -170,6 +171,10 @@ func (c *Cache) BeginMutation(request *namespacepb.MutateRequest) *Mutation {
 	m := &Mutation{request: request}
 	c.mu.Lock()
 	keys := c.listSuspendedKeysLocked(request)
+	// A program that has examined a directory, or creates one, usually examines it again after its own change.
+	_, leases := c.findInodeLocked(request.GetRoutingInode())
+	renewsDirectoryState := leases != nil && leases.state.value != nil && c.wasExamined(request.GetRoutingInode()) ||
+		request.GetCreate().GetMode()&syscall.S_IFMT == syscall.S_IFDIR
 	for _, key := range keys {
 		if key.Kind != leasepb.KindContents && !slices.Contains(m.keys, key) {
 			m.keys = append(m.keys, key)
@@ -179,7 +184,7 @@ func (c *Cache) BeginMutation(request *namespacepb.MutateRequest) *Mutation {
 	c.mu.Unlock()
 	c.runReleaseHook(m.keys...)
 	m.CallStart = c.BeginCall(c.options.GetShard(request.GetRoutingInode().Slot()))
-	m.isMutation = true
+	m.isMutation, m.Request.IncludesDirectoryState = true, renewsDirectoryState
 	for _, key := range keys {
 		m.Request.SuspendedKeys = append(m.Request.SuspendedKeys, key.Encode())
 	}

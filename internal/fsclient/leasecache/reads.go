@@ -184,20 +184,44 @@ func (c *Cache) ListDirectory(caller *namespacepb.Caller, directory ids.Inode) *
 		caller.CheckAccess(leases.state.value.Attributes, namespacepb.AccessRead) != nil {
 		return nil
 	}
-	listing := &namespacepb.ReadDirectoryResponse{Directory: leases.state.value, End: true}
-	for name, leased := range leases.names {
+	for _, leased := range leases.names {
 		if !leased.isKnown {
 			return nil
 		}
-		if leased.entry != nil {
-			listing.Entries = append(listing.Entries,
-				&namespacepb.DirectoryEntry{Name: []byte(name), Entry: leased.entry})
+	}
+	return &namespacepb.ReadDirectoryResponse{Directory: leases.state.value, Entries: leases.listEntries(), End: true}
+}
+
+// ListKnownEntries returns the entries that the lease on the contents of directory has had, in order, or nil. They may
+// be outdated, so they suit only a prefetch.
+func (c *Cache) ListKnownEntries(directory ids.Inode) []*namespacepb.DirectoryEntry {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if _, leases := c.findInodeLocked(directory); leases != nil && leases.hasContents &&
+		len(leases.names) <= namespacepb.MaxPageEntries {
+		return leases.listEntries()
+	}
+	return nil
+}
+
+// listEntries returns the names that are known to exist, in order.
+func (l *inodeLeases) listEntries() (entries []*namespacepb.DirectoryEntry) {
+	for name, leased := range l.names {
+		if leased.isKnown && leased.entry != nil {
+			entries = append(entries, &namespacepb.DirectoryEntry{Name: []byte(name), Entry: leased.entry})
 		}
 	}
-	slices.SortFunc(listing.Entries, func(a, b *namespacepb.DirectoryEntry) int {
-		return bytes.Compare(a.Name, b.Name)
-	})
-	return listing
+	slices.SortFunc(entries, func(a, b *namespacepb.DirectoryEntry) int { return bytes.Compare(a.Name, b.Name) })
+	return entries
+}
+
+// RecordDirectoryStat makes this client's next changes in directory renew the lease on its state.
+func (c *Cache) RecordDirectoryStat(directory ids.Inode) {
+	c.examinedDirectories[uint64(directory)%uint64(len(c.examinedDirectories))].Store(uint64(directory))
+}
+
+func (c *Cache) wasExamined(directory ids.Inode) bool {
+	return c.examinedDirectories[uint64(directory)%uint64(len(c.examinedDirectories))].Load() == uint64(directory)
 }
 
 // HasExpiredLeases reports whether a call to the leader of inode's shard would renew short leases.

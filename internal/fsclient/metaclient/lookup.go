@@ -108,8 +108,8 @@ func (c *Client) resolveEntry(
 			state, err = c.GetDirectoryPermissions(ctx, inode)
 		case !state.IsEntryLeased && c.leases.CountRefusals(key) > 0:
 			// The name is contended. The rename that replaces the inode would have to recall a lease on it.
-			request := &namespacepb.GetInodeRequest{Inode: uint64(inode), IgnoresLastUnlink: true}
-			state, err = c.readInode(ctx, request, leasecache.CallStart{})
+			// A reader lease does not delay it, and spares an open that call.
+			state, err = c.AcquireReaderLease(ctx, inode)
 		default:
 			state, err = c.GetState(ctx, inode)
 		}

@@ -31,6 +31,9 @@ func (c *Client) Lookup(
 func (c *Client) GetState(ctx context.Context, inode ids.Inode) (State, error) {
 	if !c.partitions.IsKnownSplit(uint64(inode)) {
 		if state, err := c.getStoredState(ctx, inode); !state.GetAttributes().IsSplit() {
+			if state.IsDirectory() {
+				c.leases.RecordDirectoryStat(inode)
+			}
 			return state, err
 		}
 	}

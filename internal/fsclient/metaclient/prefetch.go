@@ -72,7 +72,7 @@ func (c *Client) PrefetchNames(directory ids.Inode, names [][]byte) {
 	}
 }
 
-// ListLeasedEntries returns the entries of directory in order, or nil if that needs a call. It checks no permission.
+// ListLeasedEntries is leasecache.Cache.ListKnownEntries. It checks no permission.
 func (c *Client) ListLeasedEntries(directory ids.Inode) []*namespacepb.DirectoryEntry {
-	return c.leases.ListDirectory(nil, directory).GetEntries()
+	return c.leases.ListKnownEntries(directory)
 }

@@ -92,6 +92,14 @@ func (l *Leader) GrantMutation(
 		if attributes.GetLinkCount() > 0 && rename.GetSourceDirectory() == rename.GetDestinationDirectory() {
 			o.addTarget(attributes, request.MaxContentsEntries)
 		}
+		if !request.IncludesDirectoryState {
+			return
+		}
+		if attributes.IsDirectory() {
+			o.addState(ids.Inode(attributes.Inode))
+		} else if response.Directory != nil {
+			o.addState(ids.Inode(response.Directory.Inode))
+		}
 	})
 	if mutation.GetCreate() != nil { // It may have opened an existing file.
 		l.recordUnleasedRead(request, response.Lease, attributes)
