@@ -71,6 +71,7 @@ func TestPermissions(t *testing.T) {
 	runCases(t, startCluster(t),
 		testFileModesAndSupplementaryGroups,
 		testPrivateTreeIsUnreachable,
+		testSearchFollowsRemoteChangesOfTheMode,
 		testSetgidDirectoryAndUmask,
 		testStickyDirectory,
 		testOnlyOwnerChangesAttributes,
@@ -100,6 +101,21 @@ func testFileModesAndSupplementaryGroups(t *testing.T, f fixture) {
 	}), unix.EACCES)
 	require.ErrorIs(t, otherUser.open(b+".new", os.O_WRONLY|os.O_CREATE), unix.EACCES)
 	require.Equal(t, "content", loadFile(t, a))
+}
+
+// The walk starts at a descriptor, so the mount has last seen the directory with its former mode.
+func testSearchFollowsRemoteChangesOfTheMode(t *testing.T, f fixture) {
+	makeOwnedDirectory(t, f.a+"/project", 0o755)
+	require.NoError(t, os.MkdirAll(f.a+"/project/data/run", 0o755))
+	directory := int(openFile(t, f.b+"/project", os.O_RDONLY).Fd())
+	search := func() error { return unix.Fstatat(directory, "data/run", new(unix.Stat_t), 0) }
+	for _, mode := range []uint32{0o755, 0o750, 0o755, 0o705, 0o700} {
+		require.NoError(t, unix.Chmod(f.a+"/project", mode))
+		for range 3 { // The later walks use leases.
+			require.Equal(t, mode&0o010 != 0, member.run(search) == nil, "member, mode %o", mode)
+			require.Equal(t, mode&0o001 != 0, otherUser.run(search) == nil, "other user, mode %o", mode)
+		}
+	}
 }
 
 // The owner's walks fill every cache on the other user's mount first.

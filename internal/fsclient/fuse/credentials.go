@@ -20,8 +20,8 @@ import (
 // If /proc does not show the thread, fallback says how to treat its groups.
 func readCaller(thread threadID, uid, gid uint32, fallback posix.GroupSource) *namespacepb.Caller {
 	caller := &namespacepb.Caller{Uid: uid, Gid: gid, CheckPermissions: true}
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	if err != nil || !procfs.IsAvailable() {
+	status := procfs.ReadStatus(thread)
+	if status == nil {
 		caller.GroupSource = uint32(fallback)
 		return caller
 	}

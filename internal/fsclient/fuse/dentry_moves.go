@@ -84,6 +84,16 @@ func (m *dentryMoves) findMove(former dentryKey) *dentryMove {
 	return m.byFormerKey.get(former)
 }
 
+// mayAffectLookup reports whether a recent move may concern the LOOKUP requestID of a dentry key.
+func (m *dentryMoves) mayAffectLookup(at dentryKey, requestID uint64) bool {
+	for former, move := range m.byFormerKey.All {
+		if former == at || move.mayFollow(requestID) {
+			return true
+		}
+	}
+	return false
+}
+
 // findHelperNode returns the node that thread moves, or nil if it is not such a child process.
 func (m *dentryMoves) findHelperNode(thread threadID) *kernelNode {
 	if m.helpers.size.Load() == 0 {

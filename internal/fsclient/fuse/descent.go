@@ -1,6 +1,8 @@
 package fuse
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
@@ -26,6 +28,39 @@ func inspectDescent(thread threadID) descent {
 	return descent{isInspected: true, call: call, walks: call.ReadWalks()}
 }
 
+// isContinuedBy reports whether a request for directory at requestTime belongs to the call of the descent. name is
+// that of a LOOKUP, or "".
+func (d *descent) isContinuedBy(directory *kernelNode, name string, requestTime time.Time) bool {
+	return d.end == directory.id && requestTime.Sub(d.endTime) <= maxLookupAge &&
+		d.call.ContinuesWith(d.walks, d.endName, name)
+}
+
+// mayLeaveThroughParent reports whether the call may have a ".." component.
+func (d *descent) mayLeaveThroughParent() bool {
+	return d.call.HasUnknownPaths() ||
+		slices.ContainsFunc(d.walks, func(walk systemcall.Walk) bool { return strings.Contains(walk.Path, "..") })
+}
+
+// extendTo returns the descent after a LOOKUP that has found directory under name.
+func (d descent) extendTo(directory *kernelNode, name string, now time.Time) descent {
+	if d.call.MayKeepReference() {
+		directory.recordMountTarget()
+	}
+	d.end, d.endName, d.endTime = directory.id, name, now
+	d.depth++
+	return d
+}
+
+// getCall returns the call of a LOOKUP at a dentry key, which has started or continued the descent.
+func (fs *fileSystem) getCall(thread threadID, current descent, at dentryKey) systemcall.Call {
+	// A path without links has each component only once, and nothing can end its call between two LOOKUPs.
+	if current.isInspected && (current.depth == 0 || len(current.walks) == 1 &&
+		at.hasPath(fs.options.Path, current.walks[0].Path)) {
+		return current.call
+	}
+	return systemcall.Wait(int(thread))
+}
+
 // takeDescent returns the descent that a request continues, or the zero value. name is that of a LOOKUP, or "".
 func (fs *fileSystem) takeDescent(ctx *requestContext, name string) descent {
 	tracked := fs.threads.get(ctx.thread)
@@ -35,8 +70,7 @@ func (fs *fileSystem) takeDescent(ctx *requestContext, name string) descent {
 	}
 	tracked.descent = descent{}
 	fs.threads.set(ctx.thread, tracked)
-	if last.end != ctx.node.id || ctx.startTime.Sub(last.endTime) > maxLookupAge ||
-		!last.call.ContinuesWith(last.walks, last.endName, name) {
+	if !last.isContinuedBy(ctx.node, name, ctx.startTime) {
 		return descent{}
 	}
 	return last
@@ -47,12 +81,7 @@ func (fs *fileSystem) recordDescent(ctx *requestContext, directory *kernelNode, 
 	if !previous.isInspected {
 		previous = inspectDescent(ctx.thread)
 	}
-	if previous.call.MayKeepReference() {
-		directory.recordMountTarget()
-	}
-	previous.end, previous.endName, previous.endTime = directory.id, name, time.Now()
-	previous.depth++
 	tracked := fs.threads.get(ctx.thread)
-	tracked.descent = previous
+	tracked.descent = previous.extendTo(directory, name, time.Now())
 	fs.threads.set(ctx.thread, tracked)
 }

@@ -76,6 +76,7 @@ func mountFileSystem(fs *stoppableFileSystem, mountPoint string) (*dispatcher, e
 
 	fs.requests = requestloop.New(requestloop.Options{
 		Queue: d.device, AllocateBuffer: fs.gate.allocateBuffer, Serve: d.serveRequest, Logger: fs.options.Logger,
+		TryServe:     d.serveLeasedLookup,
 		MinReadBytes: requestHeaderBytes + namespacepb.MaxXattrValueLength,
 	})
 	return d, nil
@@ -109,6 +110,9 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 	} else if header.Opcode != requestloop.OpcodeInterrupt {
 		// The kernel answers the reply to a FORGET with ENOENT.
 		d.sendReply(header, encodeReplyHeader(nil, header, statusNotConnected, 0))
+		return
+	}
+	if d.tryLeasedLookup(request, true) {
 		return
 	}
 	d.fs.waitDuringPause(header)
@@ -183,8 +187,12 @@ func encodeReplyHeader(buffer []byte, request *fuse.InHeader, status fuse.Status
 }
 
 func (d *dispatcher) sendReply(request *fuse.InHeader, parts ...[]byte) {
+	d.reportReplyError(request, d.device.WriteReply(parts...))
+}
+
+func (d *dispatcher) reportReplyError(request *fuse.InHeader, err error) {
 	// ENOENT means that the kernel has ended the request, as it does at an unmount.
-	if err := d.device.WriteReply(parts...); err != nil && !errors.Is(err, syscall.ENOENT) {
+	if err != nil && !errors.Is(err, syscall.ENOENT) {
 		d.fs.options.Logger.Warn("the kernel refused a reply", "opcode", request.Opcode, "error", err)
 	}
 }

@@ -26,12 +26,16 @@ func newFoundEntry(at dentryKey, state metaclient.State) foundEntry {
 // which is the source if found is the destination of a rename.
 func (fs *fileSystem) recordFoundEntry(thread threadID, found foundEntry) foundEntry {
 	tracked := fs.threads.get(thread)
-	if tracked.lastEntry.dentryKey != found.dentryKey {
-		tracked.earlierEntry = tracked.lastEntry
-	}
-	tracked.lastEntry, tracked.entryTime = found, time.Now()
+	tracked.recordFoundEntry(found, time.Now())
 	fs.threads.set(thread, tracked)
 	return tracked.earlierEntry
+}
+
+func (state *threadState) recordFoundEntry(found foundEntry, now time.Time) {
+	if state.lastEntry.dentryKey != found.dentryKey {
+		state.earlierEntry = state.lastEntry
+	}
+	state.lastEntry, state.entryTime = found, now
 }
 
 // shouldHideRenameDestination records found, and reports whether it is the destination

@@ -3,6 +3,7 @@ package fuse
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -40,7 +41,7 @@ func (fs *fileSystem) lookUpName(
 		return fs.lookUpForMove(ctx, header, at, moving, out)
 	}
 	fs.threads.dropAbandonedRetry(ctx.thread)
-	caller := fs.getCaller(header)
+	caller := fs.getSearcher(header, at.parent)
 	descent, err := fs.checkParentComponents(ctx, at.name)
 	if err != nil {
 		return fs.toStatus(err)
@@ -49,6 +50,9 @@ func (fs *fileSystem) lookUpName(
 		return fuse.ENOENT
 	}
 	read, err := fs.readName(ctx, caller, at)
+	if errors.Is(err, syscall.EACCES) && caller != fs.getCaller(header) {
+		read, err = fs.readName(ctx, fs.getCaller(header), at)
+	}
 	if status, isAnswered := fs.moveDisplacedDirectory(ctx, header, at, read.state, err, out); isAnswered {
 		return status
 	}
@@ -68,7 +72,10 @@ func (fs *fileSystem) lookUpName(
 	state := read.state
 	var call systemcall.Call
 	if fileType := state.Attributes.GetType(); fileType != syscall.S_IFDIR && fileType != syscall.S_IFLNK {
-		call = systemcall.Wait(int(header.Pid))
+		call = fs.getCall(ctx.thread, descent, at)
+		if fileType != syscall.S_IFREG {
+			caller = fs.getCaller(header) // For checkSpecialFileLookup.
+		}
 	}
 	if call.IsLink() {
 		fs.refreshHelperDirectory(ctx)
@@ -94,7 +101,7 @@ func (fs *fileSystem) lookUpName(
 		out.SetAttrTimeout(max(out.AttrTimeout()-ctx.startTime.Sub(read.startTime), 0))
 	}
 	if state.IsDirectory() {
-		fs.prepareNextLookups(ctx, caller, n)
+		fs.prepareNextLookups(ctx, header, n)
 		fs.recordDescent(ctx, n, at.name, descent)
 		fs.clearDeferredError(deferredErrorKey{ctx.thread, n.id})
 	}

@@ -5,8 +5,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // The kernel holds a directory's lock while it looks up a name that it does not remember, and a rename
@@ -28,11 +29,11 @@ type earlyRead struct {
 
 // prepareNextLookups runs after the LOOKUP of directory, and makes the reads that the caller's next LOOKUPs
 // need.
-func (fs *fileSystem) prepareNextLookups(ctx *requestContext, caller *namespacepb.Caller, directory *kernelNode) {
+func (fs *fileSystem) prepareNextLookups(ctx *requestContext, header *fuse.InHeader, directory *kernelNode) {
 	if !directory.inode.lastRename.isRecent(ctx.startTime) {
 		return
 	}
-	call := systemcall.Read(int(ctx.thread))
+	call, caller := systemcall.Read(int(ctx.thread)), fs.getSearcher(header, directory)
 	fs.prefetchRenamedNames(ctx, caller, directory, call)
 	// A new file may need no read at all.
 	flags, _ := call.GetOpenFlags()

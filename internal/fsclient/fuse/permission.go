@@ -3,6 +3,7 @@ package fuse
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,13 +25,52 @@ func (fs *fileSystem) isRoot(header *fuse.InHeader) bool {
 	return header.Uid == 0 && !fs.options.RootSquash
 }
 
+// grouplessCallers is a direct-mapped cache of immutable results of getGrouplessCaller.
+var grouplessCallers [64]atomic.Pointer[namespacepb.Caller]
+
+var squashedCaller = &namespacepb.Caller{Uid: anonymousID, Gid: anonymousID, CheckPermissions: true}
+
+// getGrouplessCaller returns credentials that need no read of /proc. They grant only what the request's true
+// credentials grant, whatever its groups and capabilities are.
+func (fs *fileSystem) getGrouplessCaller(header *fuse.InHeader) *namespacepb.Caller {
+	if header.Uid == 0 && fs.options.RootSquash {
+		return squashedCaller
+	}
+	slot := &grouplessCallers[int(header.Uid)%len(grouplessCallers)]
+	caller := slot.Load()
+	if caller == nil || caller.Uid != header.Uid || caller.Gid != header.Gid {
+		if caller = (&namespacepb.Caller{Uid: header.Uid, Gid: header.Gid}); header.Uid != 0 {
+			caller.CheckPermissions, caller.GroupSource = true, uint32(posix.GroupsUnknown)
+		}
+		slot.Store(caller)
+	}
+	return caller
+}
+
+// getSearcher returns the cheapest credentials for a lookup in directory. If its permissions have changed, those
+// can give a false EACCES.
+func (fs *fileSystem) getSearcher(header *fuse.InHeader, directory *kernelNode) *namespacepb.Caller {
+	caller := fs.getGrouplessCaller(header)
+	if caller.HasAccess(directory.loadAttributes(), namespacepb.AccessExecute) {
+		return caller
+	}
+	return fs.getCaller(header)
+}
+
+// getWriter returns the credentials for a write to n. Their groups matter only to a set-group-id bit, so without
+// one it accepts those of the thread's earlier request.
+func (fs *fileSystem) getWriter(header *fuse.InHeader, n *kernelNode) *namespacepb.Caller {
+	if cached := fs.threads.get(threadID(header.Pid)).caller; cached != nil && cached.Uid == header.Uid &&
+		cached.Gid == header.Gid && n.loadAttributes().Mode&syscall.S_ISGID == 0 {
+		return cached
+	}
+	return fs.getCaller(header)
+}
+
 // getCaller returns the credentials of the request.
 func (fs *fileSystem) getCaller(header *fuse.InHeader) *namespacepb.Caller {
-	switch {
-	case fs.isRoot(header):
-		return &namespacepb.Caller{Gid: header.Gid}
-	case header.Uid == 0:
-		return &namespacepb.Caller{Uid: anonymousID, Gid: anonymousID, CheckPermissions: true}
+	if header.Uid == 0 {
+		return fs.getGrouplessCaller(header)
 	}
 	thread := threadID(header.Pid)
 	state := fs.threads.get(thread)
@@ -70,7 +110,8 @@ func (fs *fileSystem) needsKernelCheck(header *fuse.InHeader, attributes *namesp
 func (fs *fileSystem) checkAccess(
 	header *fuse.InHeader, attributes *namespacepb.Attributes, access namespacepb.Access,
 ) error {
-	if !fs.getCaller(header).HasAccess(attributes, access) {
+	if !fs.getGrouplessCaller(header).HasAccess(attributes, access) &&
+		!fs.getCaller(header).HasAccess(attributes, access) {
 		return syscall.EACCES
 	}
 	return nil

@@ -102,7 +102,7 @@ func readStatField(path string, index int) (value int64, isFound bool) {
 
 // IsRunning reports whether the process for which ReadStart returned start has not exited. It takes the exec lock.
 func IsRunning(start Instant) bool {
-	status := readProcessFile(start.LastID, "status")
+	status := ReadStatus(start.LastID)
 	isZombie := bytes.Contains(status, []byte("\nState:\tZ")) && bytes.Contains(status, []byte("\nThreads:\t1\n"))
 	return len(status) > 0 && !isZombie && ReadStart(start.LastID) == start
 }

@@ -42,8 +42,8 @@ func AreSeparateProcesses(first, second ThreadID) bool {
 // ListAncestry returns the process of thread, its parent, and so on.
 func ListAncestry(thread ThreadID) (processes []ThreadID) {
 	for next := thread; next != 0 && len(processes) < maxAncestryLength && IsAvailable(); {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", next))
-		if err != nil {
+		status := ReadStatus(next)
+		if status == nil {
 			break
 		}
 		processes = append(processes, parseStatusField(status, "\nTgid:"))

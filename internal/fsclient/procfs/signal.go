@@ -24,8 +24,8 @@ func HasExited(thread ThreadID) bool {
 // of a thread that is exiting.
 func IsKilled(thread ThreadID) bool {
 	const exitCodeIndex = 49 // Counted from the field after the command name.
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	if err != nil || !IsAvailable() {
+	status := ReadStatus(thread)
+	if status == nil {
 		return false
 	}
 	// An exiting thread releases its memory before it closes its descriptors.

@@ -1,8 +1,6 @@
 package procfs
 
 import (
-	"fmt"
-	"os"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -22,8 +20,8 @@ func FindProcess(thread ThreadID) ThreadID {
 			return process
 		}
 	}
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	if err != nil || !IsAvailable() {
+	status := ReadStatus(thread)
+	if status == nil {
 		return 0
 	}
 	process := parseStatusField(status, "\nTgid:")

@@ -1,6 +1,10 @@
 package requestloop
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // Opcodes of <linux/fuse.h>, which go-fuse does not export.
 const (
@@ -51,4 +55,13 @@ func (d Device) IsReadable() bool {
 func (d Device) WriteReply(parts ...[]byte) error {
 	_, err := unix.Writev(int(d), parts)
 	return err
+}
+
+// WriteLookupReply sends the reply to a LOOKUP. That never blocks, so the thread keeps its processor.
+func (d Device) WriteLookupReply(reply []byte) error {
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(d), uintptr(unsafe.Pointer(&reply[0])), uintptr(len(reply)))
+	if errno != 0 {
+		return errno
+	}
+	return nil
 }

@@ -40,7 +40,7 @@ type Queue interface {
 	IsReadable() bool
 }
 
-// Options configures a Loop. All fields are required.
+// Options configures a Loop. All fields but TryServe are required.
 type Options struct {
 	Queue Queue
 	// AllocateBuffer returns an input buffer for the largest WRITE. While it blocks, requests stay in the kernel.
@@ -48,8 +48,10 @@ type Options struct {
 	// MinReadBytes is the length of the largest other request. The kernel fails one that does not fit the read.
 	MinReadBytes int
 	// Serve sends the reply to a request, which it must not reference afterwards.
-	Serve  func(Request)
-	Logger *slog.Logger
+	Serve func(Request)
+	// TryServe precedes Serve, and reports whether it has replied. It must not block, so its worker remains a reader.
+	TryServe func(Request) bool
+	Logger   *slog.Logger
 }
 
 // Request is one message from the kernel.
@@ -135,8 +137,14 @@ func (l *Loop) runWorker() {
 			l.cancel()
 			return
 		}
-		l.readerCount.Add(-1)
 		isSerial := l.caller.recordRequest(request)
+		if buffer == nil && l.options.TryServe != nil && l.options.TryServe(request) {
+			if isSerial && l.readerCount.Load() == 1 {
+				l.caller.pollQueue(l.options.Queue)
+			}
+			continue
+		}
+		l.readerCount.Add(-1)
 		if isSerial {
 			l.caller.watchForStall(l)
 		} else if !isForget(request) {

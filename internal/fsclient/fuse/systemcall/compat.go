@@ -20,9 +20,9 @@ func (c *Call) translateCompatCall(nativeNumbers map[uint64]uint64) {
 	}
 }
 
-// hasLowProgramCounter reports whether the calling instruction is within reach of a 32-bit program.
-func (c *Call) hasLowProgramCounter() bool {
-	return c.thread != 0 && c.getProgramCounter() <= math.MaxUint32
+// hasLowAddresses reports whether the calling instruction and the stack are within reach of a 32-bit program.
+func (c *Call) hasLowAddresses() bool {
+	return c.thread != 0 && max(c.getProgramCounter(), c.registers[argumentCount]) <= math.MaxUint32
 }
 
 func (c *Call) getProgramCounter() uint64 { return c.registers[len(c.registers)-1] }

@@ -36,7 +36,7 @@ var armNumbers = map[uint64]uint64{
 func (c *Call) translateToNative() {
 	var instruction [4]byte
 	switch {
-	case !c.hasLowProgramCounter():
+	case !c.hasLowAddresses():
 	case !c.readMemory(uintptr(c.getProgramCounter())-uintptr(len(instruction)), instruction[:]):
 		*c = Call{}
 	case binary.LittleEndian.Uint32(instruction[:])&supervisorCallMask != supervisorCallBits:

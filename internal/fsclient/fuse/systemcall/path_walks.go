@@ -151,6 +151,9 @@ func (c Call) ContinuesWith(walks []Walk, directoryName, name string) bool {
 			isFound = isFound || previous == directoryName && component == name
 			previous = component
 		}
+		if previous == name && c.getWalkEnd() == changesEntry {
+			return false // EXDEV or EROFS ends such a call before the LOOKUP of its last component.
+		}
 		if previous == directoryName {
 			if c.getWalkEnd() != sendsRequest || !c.NeedsRequestToSucceed() {
 				return false
