@@ -15,6 +15,8 @@ const (
 	heavyClientFactor = 4
 	// medianStep is the factor by which a sample moves the estimate of a median.
 	medianStep = 1.05
+	// stallDuration is the time without any finished call after which a shared window grows.
+	stallDuration = 50 * time.Millisecond
 )
 
 // controller chooses the size of a Window, so that at most half of its calls are late. Unlike a mean, that ignores
@@ -23,8 +25,10 @@ type controller struct {
 	options *WindowOptions
 	size    int64
 	// standardLatencies has the median at low load, by class and binary logarithm of the cost.
-	standardLatencies [classCount][64]time.Duration
-	isShared          bool
+	standardLatencies [classCount][64]standardLatency
+	// sharedTime is when isShared was last set.
+	sharedTime time.Time
+	isShared   bool
 	// minimumTime is zero unless size is MinCost, and then when it became so.
 	minimumTime time.Time
 	// standardLatency is the highest among the calls of the last round that had any.
@@ -34,16 +38,21 @@ type controller struct {
 	round
 }
 
+type standardLatency struct {
+	median   time.Duration
+	riseTime time.Time
+}
+
 // round has the calls that have started under the present size.
 type round struct {
 	startTime time.Time
 	// A prompt call has had almost no delay, and a very late one over twice the allowed latency.
 	finishedCount, promptCount, lateCount, veryLateCount int
 	// earlierCount is the number of calls of earlier rounds that have finished.
-	earlierCount        int
-	nextStandardLatency time.Duration
-	peakCost            int64
-	wasFull             bool
+	earlierCount           int
+	nextStandardLatency    time.Duration
+	finishedCost, peakCost int64
+	wasFull                bool
 }
 
 func newController(options *WindowOptions) controller {
@@ -51,21 +60,23 @@ func newController(options *WindowOptions) controller {
 }
 
 func (c *controller) recordLatency(ticket *Ticket, latency time.Duration) {
-	standard := &c.standardLatencies[ticket.class][bits.Len64(uint64(ticket.cost))]
+	estimate := &c.standardLatencies[ticket.class][bits.Len64(uint64(ticket.cost))]
+	standard := &estimate.median
 	switch {
 	case !ticket.isUnloaded:
 	case *standard == 0:
 		*standard = latency
-	case latency > *standard:
-		*standard = time.Duration(float64(*standard+1) * medianStep)
-	default:
+	case latency <= *standard:
 		*standard = time.Duration(float64(*standard) / medianStep)
+	case ticket.startTime.Sub(c.sharedTime) > restartInterval ||
+		ticket.startTime.Sub(estimate.riseTime).Abs() >= c.options.RiseInterval:
+		*standard, estimate.riseTime = time.Duration(float64(*standard+1)*medianStep), ticket.startTime
 	}
 	if ticket.startTime.Before(c.startTime) {
 		c.earlierCount++
 		return
 	}
-	c.finishedCount++
+	c.finishedCount, c.finishedCost = c.finishedCount+1, c.finishedCost+ticket.cost
 	c.nextStandardLatency = max(c.nextStandardLatency, *standard)
 	allowed := c.getAllowedLatency(*standard)
 	if latency <= *standard+(allowed-*standard)/4 {
@@ -95,7 +106,9 @@ func (c *controller) hasSettledAtMinimum(now time.Time) bool {
 
 // adjustSize runs once per adjustInterval, or after a longer interval without calls.
 func (c *controller) adjustSize(root *node, now time.Time, interval time.Duration) {
-	c.isShared = root.outstandingCost > c.options.MinCost && c.canDelayOtherFlow(root)
+	if c.isShared = root.outstandingCost > c.options.MinCost && c.canDelayOtherFlow(root); c.isShared {
+		c.sharedTime = now
+	}
 	isFull, age := c.wasFull || root.waiterCount > 0, now.Sub(c.startTime)
 	hasMajority := func(count int) bool { return 2*count > c.finishedCount }
 	switch {
@@ -110,12 +123,14 @@ func (c *controller) adjustSize(root *node, now time.Time, interval time.Duratio
 		c.size, c.isStarting = c.size/2, false
 	case hasMajority(c.lateCount):
 		c.size, c.isStarting = c.size-c.size/8, false
-	case isFull && (hasMajority(c.promptCount) || c.finishedCount == 0 && c.earlierCount == 0):
+	case isFull && c.finishedCount == 0 && (c.earlierCount > 0 && age < maxGenerationDuration || age < stallDuration),
+		isFull && c.finishedCount > 0 && c.finishedCost < c.size && age < c.getGenerationDuration():
+		return // An earlier backlog is draining, or only the fastest calls have finished.
+	case isFull && c.finishedCount == 0 && c.earlierCount > 0:
+	case isFull && (hasMajority(c.promptCount) || c.finishedCount == 0):
 		c.size += c.size / 2
-	case isFull && c.finishedCount > 0:
-		c.size += max(c.size/8, 1)
 	case isFull:
-		return // The backlog of an earlier size is draining.
+		c.size += max(c.size/16, 1)
 	default:
 		if c.isStarting = true; c.size > 2*max(c.peakCost, c.options.MinCost) {
 			c.size -= c.size / 4 // Otherwise the next burst would start as a backlog in the resource.

@@ -15,6 +15,9 @@ type WindowOptions struct {
 	// SharedDelay is the queueing delay that the resource may add while a flow could hurt another, and LoneDelay
 	// otherwise. Both come on top of twice the standard latency.
 	SharedDelay, LoneDelay time.Duration
+	// While flows share the window, a standard latency rises by at most 5% per RiseInterval. That is for a resource
+	// that also serves other windows, whose load would otherwise raise the standard, and so admit more load.
+	RiseInterval time.Duration
 	// MaxWait is the time after which a call of Submit starts with HasExpired set.
 	MaxWait time.Duration
 	// GetWeights may be nil.
