@@ -122,7 +122,9 @@ func (c *Client) ListXattrs(ctx context.Context, path string) ([]string, error) 
 	}
 	var names []string
 	for _, name := range rawNames {
-		names = append(names, string(name))
+		if !posix.IsRootXattr(string(name)) || c.GetUID() == 0 {
+			names = append(names, string(name))
+		}
 	}
 	return names, treeclient.WrapPathError("listxattr", path, err)
 }

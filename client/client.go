@@ -72,6 +72,7 @@ type Client struct {
 }
 
 func init() {
+	clientcore.GetTree = func(client any) *treeclient.Client { return client.(*Client).tree }
 	clientcore.Get = func(client any) *fsclient.Client { return client.(*Client).tree.Core }
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
-	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clone"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
@@ -115,7 +114,7 @@ func (s snapshotCopy) copyStoredAttributes(
 ) error {
 	meta, caller := s.Client.Meta, s.Client.Caller
 	for xattr, err := range snapshottree.Xattrs.ReadItems(ctx, s.source.ReadNode, entry, nil) {
-		if err == nil && posix.IsUserXattr(string(xattr.Name)) {
+		if err == nil && s.Client.Caller.ToCredentials().MaySeeXattr(string(xattr.Name)) {
 			_, err = meta.SetXattr(ctx, caller, &namespacepb.SetXattr{
 				Inode: destination.Attributes.Inode, Name: xattr.Name, Value: xattr.Value,
 			})

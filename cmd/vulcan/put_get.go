@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/tools/migration"
 	"github.com/vulcan-fs/vulcan/internal/tools/transfer"
 )
 
@@ -22,7 +23,7 @@ bits, modification times and the symbolic links in a tree. An existing file is
 replaced as a whole, or not at all.`
 
 func newPutCommand(global *globalOptions) *cobra.Command {
-	return addStreamSources(global, addTransferRun(global, transfer.Put, &cobra.Command{
+	command := addStreamSources(global, addTransferRun(global, transfer.Put, &cobra.Command{
 		Use:   "put [LOCAL_PATH...] DESTINATION",
 		Short: "Copy local files into the file system, without a mount",
 		Long: "Copy local files, or the output of --command, into the file system, without a mount.\n" +
@@ -30,15 +31,16 @@ func newPutCommand(global *globalOptions) *cobra.Command {
 		Example: "  vulcan put --recursive ./run42 /runs\n" +
 			"  vulcan put --command 'samtools view -b in.sam' /runs/out.bam",
 	}))
+	return addMigrationFlags(global, migration.Put, command)
 }
 
 func newGetCommand(global *globalOptions) *cobra.Command {
-	return addTransferRun(global, transfer.Get, &cobra.Command{
+	return addMigrationFlags(global, migration.Get, addTransferRun(global, transfer.Get, &cobra.Command{
 		Use:     "get PATH... LOCAL_DESTINATION",
 		Short:   "Copy files out of the file system, without a mount",
 		Long:    "Copy files out of the file system, without a mount.\n" + transferHelp,
 		Example: "  vulcan get --recursive /runs/run42 .",
-	})
+	}))
 }
 
 type transferFunc func(
@@ -64,6 +66,6 @@ func addTransferRun(global *globalOptions, copyPaths transferFunc, command *cobr
 		return global.printCopyResult("copied", result)
 	})
 	command.Flags().BoolVarP(&options.Recursive, "recursive", "r", false, "copy directories")
-	command.Flags().IntVar(&options.Parallelism, "parallel", 16, "`count` of files to copy at once")
+	command.Flags().IntVar(&options.Parallelism, "parallel", 16, "`count` of files to copy at once; 128 with -a")
 	return command
 }

@@ -6,8 +6,6 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
-
-	"github.com/vulcan-fs/vulcan/client"
 )
 
 func init() {
@@ -16,7 +14,7 @@ func init() {
 
 func newRemoveCommand(global *globalOptions) *cobra.Command {
 	var isRecursive, isDryRun bool
-	removePath := func(ctx context.Context, cluster *client.Client, path string) error {
+	removePath := func(ctx context.Context, cluster fileService, path string) error {
 		if isDryRun {
 			usage, err := cluster.DiskUsage(ctx, path)
 			if err != nil {
@@ -37,12 +35,12 @@ func newRemoveCommand(global *globalOptions) *cobra.Command {
 	}
 	command := &cobra.Command{
 		Use:   "rm PATH...",
-		Short: "Remove files and directories, without a mount",
-		Long: "Remove files and directories, without a mount. Until the retention period ends,\n" +
-			"\"vulcan restore\" brings them back.",
+		Short: "Remove files and directories, in parallel",
+		Long: "Remove files and directories, in parallel. Until the retention period ends,\n" +
+			"\"vulcan restore\" brings them back." + selfServiceHelp,
 		Example: "  vulcan rm --recursive --dry-run /scratch/run42\n  vulcan rm --recursive /scratch/run42",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, paths []string) error {
+		RunE: global.withFileService(func(ctx context.Context, cluster fileService, paths []string) error {
 			for _, path := range paths {
 				if err := removePath(ctx, cluster, path); err != nil {
 					return err

@@ -25,6 +25,9 @@ type fileService interface {
 	History(ctx context.Context, path string) ([]client.Revision, error)
 	Restore(ctx context.Context, path string, options client.RestoreOptions) (client.CopyResult, error)
 	Clone(ctx context.Context, source, destination string) (client.CopyResult, error)
+	Lstat(ctx context.Context, path string) (fs.FileInfo, error)
+	Remove(ctx context.Context, path string) error
+	RemoveAll(ctx context.Context, path string) error
 	DiskUsage(ctx context.Context, path string) (client.Usage, error)
 	Seal(ctx context.Context, path string) (client.SealResult, error)
 	Unseal(ctx context.Context, path string) error

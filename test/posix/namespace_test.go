@@ -304,7 +304,7 @@ func testExtendedAttributes(t *testing.T, f fixture) {
 	saveFile(t, a, "")
 	require.NoError(t, unix.Setxattr(a, "user.md5", []byte("sum"), unix.XATTR_CREATE))
 	require.ErrorIs(t, unix.Setxattr(b, "user.md5", nil, unix.XATTR_CREATE), unix.EEXIST)
-	require.ErrorIs(t, unix.Setxattr(b, "trusted.name", nil, 0), unix.ENOTSUP)
+	require.ErrorIs(t, unix.Setxattr(b, "unknown.name", nil, 0), unix.ENOTSUP)
 	saveFile(t, a, "a new version keeps them")
 	buffer := make([]byte, 100)
 	size, err := unix.Getxattr(b, "user.md5", buffer)

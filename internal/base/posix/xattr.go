@@ -16,9 +16,25 @@ func IsACLXattr(name string) bool {
 	return name == AccessACLXattr || name == DefaultACLXattr
 }
 
-// IsUserXattr reports whether name is in the only namespace that stores arbitrary values.
+// IsUserXattr reports whether name is in the namespace that every user can set.
 func IsUserXattr(name string) bool {
 	return strings.HasPrefix(name, "user.")
+}
+
+// IsRootXattr reports whether name is in a namespace that only root can set and see. Root's copies from Lustre
+// include its layouts, under both prefixes.
+func IsRootXattr(name string) bool {
+	return strings.HasPrefix(name, "trusted.") || strings.HasPrefix(name, "lustre.")
+}
+
+// IsStoredXattr reports whether an inode can have the extended attribute name.
+func IsStoredXattr(name string) bool {
+	return IsUserXattr(name) || IsACLXattr(name) || IsRootXattr(name)
+}
+
+// MaySeeXattr reports whether name exists for the caller.
+func (c Credentials) MaySeeXattr(name string) bool {
+	return IsStoredXattr(name) && (c.UID == 0 || !IsRootXattr(name))
 }
 
 // CheckNewXattr returns the errno if no caller may add the extended attribute

@@ -1,4 +1,4 @@
-// Package selfservice runs history, restore, clone, du, quota list and the snapshot commands in the
+// Package selfservice runs history, restore, clone, rm, du, quota list and the snapshot commands in the
 // daemon of a mount, for a local user who has no credentials.
 // Package mountcall is the transport.
 package selfservice
@@ -45,7 +45,7 @@ type request struct {
 func (r request) isMutation() bool {
 	switch r.Operation {
 	case operationClone, operationCreateSnapshot, operationDeleteSnapshot, operationRestoreSnapshot,
-		operationSeal, operationUnseal:
+		operationSeal, operationUnseal, operationRemove, operationRemoveAll:
 		return true
 	}
 	return r.Operation == operationRestore && !r.DryRun
@@ -149,6 +149,10 @@ func runRequest(ctx context.Context, call mountcall.Context, encodedRequest []by
 		}
 	case operationClone:
 		result.Copy, err = cluster.Clone(ctx, path, string(r.Destination))
+	case operationRemove:
+		err = cluster.Remove(ctx, path)
+	case operationRemoveAll:
+		err = cluster.RemoveAll(ctx, path)
 	case operationSeal:
 		result.Seal, err = cluster.Seal(ctx, path)
 	case operationUnseal:

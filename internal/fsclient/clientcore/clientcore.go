@@ -2,7 +2,13 @@
 // API does not expose because it checks no permissions.
 package clientcore
 
-import "github.com/vulcan-fs/vulcan/internal/fsclient"
+import (
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
+)
 
 // Get returns the session of a *client.Client. Package client sets it.
 var Get func(client any) *fsclient.Client
+
+// GetTree returns what a *client.Client works with. Package client sets it.
+var GetTree func(client any) *treeclient.Client

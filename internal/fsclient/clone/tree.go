@@ -263,7 +263,7 @@ func (t *Copier) copyXattrs(ctx context.Context, source metaclient.State, destin
 		return err
 	}
 	for _, name := range names {
-		if !posix.IsUserXattr(string(name)) {
+		if posix.IsACLXattr(string(name)) || !caller.ToCredentials().MaySeeXattr(string(name)) {
 			continue
 		}
 		value, err := meta.GetXattr(ctx, caller, source.GetInode(), string(name))

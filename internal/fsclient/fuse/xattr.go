@@ -25,7 +25,7 @@ func (fs *fileSystem) GetXAttr(
 		return fs.getACLXattr(ctx, threadID(header.Pid), n, name, buffer)
 	}
 	// After ENOTSUP, ls stops asking for security labels.
-	if !posix.IsUserXattr(name) {
+	if !posix.IsStoredXattr(name) {
 		return 0, fuse.ENOTSUP
 	}
 	if attributes := fs.findAttributesWithoutXattrs(ctx, n); attributes != nil &&
@@ -74,10 +74,6 @@ func (fs *fileSystem) findAttributesWithoutXattrs(
 	return attributes
 }
 
-func isSupportedXattr(name string) bool {
-	return posix.IsUserXattr(name) || posix.IsACLXattr(name)
-}
-
 // ListXAttr lists the names of the extended attributes.
 func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
 	ctx, n, err := fs.beginPathRequest(header)
@@ -93,8 +89,9 @@ func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer
 		return 0, fs.toStatus(err)
 	}
 	var list []byte
+	credentials := fs.getCaller(header).ToCredentials()
 	for _, name := range names {
-		if isSupportedXattr(string(name)) {
+		if credentials.MaySeeXattr(string(name)) {
 			list = append(append(list, name...), 0)
 		}
 	}
@@ -131,7 +128,7 @@ func (fs *fileSystem) changeXattr(header *fuse.InHeader, name string, change *na
 	if name == mountcall.WritableXattr {
 		return fs.markCallWritable(n, change.Value)
 	}
-	if !isSupportedXattr(name) {
+	if !posix.IsStoredXattr(name) {
 		return fuse.ENOTSUP
 	}
 	change.Inode, change.Name = uint64(n.inode.number), []byte(name)

@@ -4,6 +4,7 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
@@ -71,10 +72,23 @@ func (e *execution) applyChanges(inode *shardpb.InodeRecord, changes *namespacep
 	return nil
 }
 
+func (e *execution) checkXattrName(attributes *namespacepb.Attributes, set *namespacepb.SetXattr) error {
+	switch {
+	case posix.IsRootXattr(string(set.Name)) && e.isAtLeast(version.Format6):
+		if !e.caller.ToCredentials().MaySeeXattr(string(set.Name)) {
+			return fserr.FromErrno(syscall.EPERM)
+		}
+		return nil
+	case set.Remove || !e.isAtLeast(version.Format2): // Format1 accepted any name on any inode.
+		return nil
+	default:
+		return attributes.CheckNewXattr(set.Name)
+	}
+}
+
 func (e *execution) setXattr(inode *shardpb.InodeRecord, set *namespacepb.SetXattr) error {
 	attributes := inode.Attributes
-	// Format1 accepted any name on any inode. Such an attribute can still be read and removed.
-	if err := attributes.CheckNewXattr(set.Name); err != nil && !set.Remove && e.isAtLeast(version.Format2) {
+	if err := e.checkXattrName(attributes, set); err != nil {
 		return err
 	}
 	if err := e.caller.CheckXattrChange(attributes); err != nil {

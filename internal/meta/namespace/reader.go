@@ -253,8 +253,9 @@ func (r Reader) GetXattr(request *namespacepb.GetXattrRequest) (*namespacepb.Get
 		return nil, err
 	}
 	value, exists, err := readValue(r.database, r.makeInodeKey(tableXattr, getNumber(inode)).addBytes(request.Name...))
-	if err == nil && !exists {
-		err = fserr.FromErrno(syscall.ENODATA)
+	name := string(request.Name)
+	if err == nil && (!exists || posix.IsRootXattr(name) && !request.Caller.ToCredentials().MaySeeXattr(name)) {
+		return nil, fserr.FromErrno(syscall.ENODATA)
 	}
 	return &namespacepb.GetXattrResponse{Value: value}, err
 }

@@ -75,6 +75,11 @@ func (n *storedInode) Read(
 	return fuse.ReadResultData(data), system.convertError(&n.Inode, err)
 }
 
+func maySeeXattr(ctx context.Context, name string) bool {
+	caller, isKnown := fuse.FromContext(ctx)
+	return !posix.IsRootXattr(name) || isKnown && caller.Uid == 0
+}
+
 func copyXattrResult(buffer, result []byte) (uint32, syscall.Errno) {
 	if copy(buffer, result) < len(result) {
 		return uint32(len(result)), syscall.ERANGE
@@ -82,7 +87,10 @@ func copyXattrResult(buffer, result []byte) (uint32, syscall.Errno) {
 	return uint32(len(result)), 0
 }
 
-func (n *storedInode) Getxattr(_ context.Context, name string, buffer []byte) (uint32, syscall.Errno) {
+func (n *storedInode) Getxattr(ctx context.Context, name string, buffer []byte) (uint32, syscall.Errno) {
+	if !maySeeXattr(ctx, name) {
+		return 0, syscall.ENODATA
+	}
 	if posix.IsACLXattr(name) {
 		if acl := n.entry.ToAttributes().GetACLXattr(name); len(acl) > 0 {
 			return copyXattrResult(buffer, acl)
@@ -98,7 +106,7 @@ func (n *storedInode) Getxattr(_ context.Context, name string, buffer []byte) (u
 	return copyXattrResult(buffer, xattr.Value)
 }
 
-func (n *storedInode) Listxattr(_ context.Context, buffer []byte) (uint32, syscall.Errno) {
+func (n *storedInode) Listxattr(ctx context.Context, buffer []byte) (uint32, syscall.Errno) {
 	var names []byte
 	for _, name := range []string{posix.AccessACLXattr, posix.DefaultACLXattr} {
 		if len(n.entry.ToAttributes().GetACLXattr(name)) > 0 {
@@ -109,7 +117,9 @@ func (n *storedInode) Listxattr(_ context.Context, buffer []byte) (uint32, sysca
 		if err != nil {
 			return 0, n.system.convertError(&n.Inode, err)
 		}
-		names = append(append(names, xattr.Name...), 0)
+		if maySeeXattr(ctx, string(xattr.Name)) {
+			names = append(append(names, xattr.Name...), 0)
+		}
 	}
 	return copyXattrResult(buffer, names)
 }

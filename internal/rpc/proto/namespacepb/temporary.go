@@ -3,6 +3,8 @@ package namespacepb
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"math"
 	"regexp"
 )
@@ -18,6 +20,12 @@ var temporaryNamePattern = regexp.MustCompile("^" + regexp.QuoteMeta(temporaryPr
 // NewTemporaryName returns a unique name for a file or tree that is being built.
 func NewTemporaryName() string {
 	return temporaryPrefix + rand.Text()
+}
+
+// DeriveTemporaryName is NewTemporaryName with the same result for each call with finalName.
+func DeriveTemporaryName(finalName string) string {
+	digest := sha256.Sum256([]byte(finalName))
+	return temporaryPrefix + base32.StdEncoding.EncodeToString(digest[:])[:len(rand.Text())]
 }
 
 // IsTemporaryName reports whether name is a result of NewTemporaryName.

@@ -1,0 +1,14 @@
+# Migration
+
+`put -r` as root dropped owners, ACLs, extended attributes and hard links, stopped at a FIFO, and could not resume.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Engine | Extend package `transfer`, or write another | Another. Most of `transfer` narrows permissions so that a copy gains no reader, and an archive must reproduce them exactly |
+| Destination | rsync's rule, which is repeatable, or cp's, which `put` has | cp's. But a repeated command would then copy into its own first copy. So `--update` refuses a destination that has one of the source's first names, and the manual uses `SOURCE/.` |
+| Dividing the work | By directory, by `d_ino`, or by path | By the hash of the path, and of the inode number for a file with several names. `d_ino` would spare each worker the `lstat` of the others' files, but would lose files wherever machines disagree on inode numbers |
+| Times of directories | A barrier between the workers, or none | None. Each worker sets them after its own changes, so the last one leaves the right ones |
+| Hard links | A map that forgets a file at its last name, or a database | A temporary Pebble database. In a conda environment most files have a name outside the tree, so the map would keep them all |
+| `trusted.*` and `lustre.*` | Drop or store | Store, for root. `rsync -aHAX` fails on the first that it cannot set, and accepting one without storing it would be a wrong answer |
+
+A new name of an unchanged file can be seen before its old ones. `--update` then copies the file again, and links the others to that copy.
