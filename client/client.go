@@ -134,6 +134,14 @@ func (c *Client) WithUser(user User) *Client {
 	return derived
 }
 
+// addUser attributes the work of ctx to the user of WithUser, if any.
+func (c *Client) addUser(ctx context.Context) context.Context {
+	if c.tree.Caller == nil {
+		return ctx
+	}
+	return fairqueue.WithUser(ctx, fairqueue.NewUser(c.tree.Caller.Uid))
+}
+
 // derive returns a copy of c whose fields can be changed.
 func (c *Client) derive() *Client {
 	derived := *c

@@ -80,7 +80,7 @@ func (c *Client) openState(
 		return nil, err
 	}
 	file := &File{
-		ctx: ctx, client: c, path: path, inode: state.GetInode(), handle: handle,
+		ctx: c.addUser(ctx), client: c, path: path, inode: state.GetInode(), handle: handle,
 		access: treeclient.GetRequiredAccess(flags), isAppending: flags&os.O_APPEND != 0, lockOwner: rand.Uint64(),
 	}
 	file.lockWaitCtx, file.endLockWaits = context.WithCancel(ctx)

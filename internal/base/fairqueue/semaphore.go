@@ -68,11 +68,11 @@ func (s *Semaphore) Acquire(ctx context.Context, cost int64) error {
 	return ctx.Err()
 }
 
-// TryAcquire is Acquire that reports false instead of waiting.
+// TryAcquire is Acquire that reports false instead of waiting, and for a cost above the size.
 func (s *Semaphore) TryAcquire(cost int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.tryAcquireLocked(cost)
+	return cost <= s.size && s.tryAcquireLocked(cost)
 }
 
 func (s *Semaphore) tryAcquireLocked(cost int64) bool {

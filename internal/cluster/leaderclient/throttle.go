@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // Throttle delays the calls of limited methods, before their timeouts start.
@@ -27,6 +29,11 @@ func (r *Router) HasCallCap(ctx context.Context) bool {
 
 // run is retry after the wait for the throttle.
 func (c *call[Request, Response]) run(ctx context.Context) result[Response] {
+	// A program of the Go API can act for other users, whom only its requests name.
+	if request, hasCaller := any(c.request).(interface{ GetCaller() *namespacepb.Caller }); hasCaller &&
+		request.GetCaller() != nil && fairqueue.GetUser(ctx) == fairqueue.NoUser {
+		ctx = fairqueue.WithUser(ctx, fairqueue.NewUser(request.GetCaller().Uid))
+	}
 	if throttle := c.router.throttle.Load(); throttle != nil && c.method.IsLimited() {
 		if err := (*throttle).WaitForCall(ctx, any(c.request).(rpc.Message)); err != nil {
 			return result[Response]{err: errors.Join(fserr.New(fserr.Unavailable, "the call waited for a cap"), err)}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
@@ -55,7 +56,8 @@ func (l *readAheadLimiter) admitRead(input *fuse.ReadIn, beforeWait func()) (fin
 			return func() {}
 		}
 		beforeWait()
-		ctx, cancel := context.WithDeadline(context.Background(), deadline)
+		ctx, cancel := context.WithDeadline(
+			fairqueue.WithUser(context.Background(), fairqueue.NewUser(input.Uid)), deadline)
 		isAdmitted = l.freeBytes.Acquire(ctx, byteCount) == nil
 		cancel()
 	}
