@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
@@ -24,6 +26,10 @@ const (
 	releaseTimeout = 2 * time.Second
 	// renewalInterval is well below the time after which a leader discards an idle cut.
 	renewalInterval = 20 * time.Second
+
+	// busyInodesPerSecond limits the reads from shards that serve other calls. journal/snapshots.md has its effect.
+	busyInodesPerSecond = 115_000
+	busyBurstInodes     = 4096
 )
 
 var errCutUnreachable = errors.New("a metadata node that has a part of the cut does not answer")
@@ -39,12 +45,14 @@ type Cut struct {
 	// addresses maps an ids.GroupID to the address of the node that has its part.
 	addresses    sync.Map
 	stopRenewals context.CancelFunc
+	busyLimiter  *rate.Limiter
 }
 
 // TakeCut returns the cut at delay from now, which all leaders must learn of in time. The caller must close it.
 func (s *Store) TakeCut(ctx context.Context, delay time.Duration) (*Cut, error) {
 	c := &Cut{
 		control: s.core.Control, clusterMap: s.core.Control.GetMap(), pin: s.core.Session.Pin(), id: rand.Uint64(),
+		busyLimiter: rate.NewLimiter(busyInodesPerSecond, busyBurstInodes),
 	}
 	c.timeNs = s.core.Clock.Now() + int64(delay)
 	cutTime := time.After(delay)
@@ -199,7 +207,11 @@ func (c *Cut) readSubject(
 ) (*snapshotpb.ReadCutResponse, error) {
 	shard := c.clusterMap.GetShard(ids.Inode(inode).Slot())
 	request.Cut = c.getName(shard)
-	return callShard(ctx, c, shard, snapshotpb.ReadCut, request)
+	response, err := callShard(ctx, c, shard, snapshotpb.ReadCut, request)
+	if response.GetIsBusy() {
+		err = c.busyLimiter.WaitN(ctx, min(max(len(response.Inodes), 1), busyBurstInodes))
+	}
+	return response, err
 }
 
 func (c *Cut) readInode(ctx context.Context, inode uint64) (*snapshotpb.CutInode, error) {

@@ -61,6 +61,7 @@ func (s *Service) prepareCut(
 	if _, _, err := s.findCut(request); err == nil {
 		return response, nil
 	}
+	m.load.recordReading(m.group.GetRequestCount(), time.Now())
 	others := m.listCuts()
 	if len(others) >= maxCutCount {
 		return nil, fserr.New(fserr.Conflict, "%d snapshots are already being created", maxCutCount)
@@ -173,7 +174,13 @@ func (s *Service) readTransactions(
 }
 
 func (s *Service) readCut(_ context.Context, request *snapshotpb.ReadCutRequest) (*snapshotpb.ReadCutResponse, error) {
-	return useCutReader(s, request.Cut, (*namespace.CutReader).Read, request)
+	response, err := useCutReader(s, request.Cut, (*namespace.CutReader).Read, request)
+	if err != nil {
+		return nil, err
+	}
+	m, err := s.getMachine(request.Cut.ShardId)
+	response.IsBusy = err == nil && m.load.recordReading(m.group.GetRequestCount(), time.Now())
+	return response, err
 }
 
 func (s *Service) renewCut(_ context.Context, request *snapshotpb.ShardCut) (*snapshotpb.CutResponse, error) {

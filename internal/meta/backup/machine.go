@@ -64,6 +64,8 @@ type machine struct {
 	cuts atomic.Value
 	// captureMu serializes the replacement of capture and cuts.
 	captureMu sync.Mutex
+	// load is read only while a cut exists.
+	load loadMeter
 }
 
 func (m *machine) makeKey(suffix ...byte) []byte {

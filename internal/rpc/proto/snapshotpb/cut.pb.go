@@ -460,11 +460,13 @@ func (*ReadCutRequest_Extents) isReadCutRequest_Subject() {}
 func (*ReadCutRequest_Xattrs) isReadCutRequest_Subject() {}
 
 type ReadCutResponse struct {
-	state         protoimpl.MessageState           `protogen:"open.v1"`
-	Inodes        []*CutInode                      `protobuf:"bytes,1,rep,name=inodes,proto3" json:"inodes,omitempty"`
-	HasMore       bool                             `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	Extents       *namespacepb.ReadExtentsResponse `protobuf:"bytes,3,opt,name=extents,proto3" json:"extents,omitempty"`
-	Xattrs        []*Xattr                         `protobuf:"bytes,4,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
+	state   protoimpl.MessageState           `protogen:"open.v1"`
+	Inodes  []*CutInode                      `protobuf:"bytes,1,rep,name=inodes,proto3" json:"inodes,omitempty"`
+	HasMore bool                             `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	Extents *namespacepb.ReadExtentsResponse `protobuf:"bytes,3,opt,name=extents,proto3" json:"extents,omitempty"`
+	Xattrs  []*Xattr                         `protobuf:"bytes,4,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
+	// The shard is serving other calls, so the exporter should limit its rate.
+	IsBusy        bool `protobuf:"varint,16,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +527,13 @@ func (x *ReadCutResponse) GetXattrs() []*Xattr {
 		return x.Xattrs
 	}
 	return nil
+}
+
+func (x *ReadCutResponse) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
 }
 
 type CutInode struct {
@@ -664,12 +673,13 @@ const file_snapshotpb_cut_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2&.vulcan.namespace.ReadDirectoryRequestH\x00R\tdirectory\x12@\n" +
 	"\aextents\x18\x04 \x01(\v2$.vulcan.namespace.ReadExtentsRequestH\x00R\aextents\x12;\n" +
 	"\x06xattrs\x18\x05 \x01(\v2!.vulcan.namespace.GetXattrRequestH\x00R\x06xattrsB\t\n" +
-	"\asubject\"\xd0\x01\n" +
+	"\asubject\"\xe9\x01\n" +
 	"\x0fReadCutResponse\x121\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x19.vulcan.snapshot.CutInodeR\x06inodes\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12?\n" +
 	"\aextents\x18\x03 \x01(\v2%.vulcan.namespace.ReadExtentsResponseR\aextents\x12.\n" +
-	"\x06xattrs\x18\x04 \x03(\v2\x16.vulcan.snapshot.XattrR\x06xattrs\"\xb3\x02\n" +
+	"\x06xattrs\x18\x04 \x03(\v2\x16.vulcan.snapshot.XattrR\x06xattrs\x12\x17\n" +
+	"\ais_busy\x18\x10 \x01(\bR\x06isBusy\"\xb3\x02\n" +
 	"\bCutInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12,\n" +
 	"\x05entry\x18\x02 \x01(\v2\x16.vulcan.snapshot.EntryR\x05entry\x12\x18\n" +

@@ -218,6 +218,7 @@ func (m *ReadCutResponse) CloneVT() *ReadCutResponse {
 	r := new(ReadCutResponse)
 	r.HasMore = m.HasMore
 	r.Extents = m.Extents.CloneVT()
+	r.IsBusy = m.IsBusy
 	if rhs := m.Inodes; rhs != nil {
 		tmpContainer := make([]*CutInode, len(rhs))
 		for k, v := range rhs {
@@ -603,6 +604,9 @@ func (this *ReadCutResponse) EqualVT(that *ReadCutResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.IsBusy != that.IsBusy {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1114,6 +1118,18 @@ func (m *ReadCutResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBusy {
+		i--
+		if m.IsBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Xattrs) > 0 {
 		for iNdEx := len(m.Xattrs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Xattrs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1463,6 +1479,9 @@ func (m *ReadCutResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsBusy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2554,6 +2573,26 @@ func (m *ReadCutResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
