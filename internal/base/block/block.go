@@ -9,9 +9,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
-	"sync"
-
-	"lukechampine.com/blake3"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 )
@@ -21,34 +18,13 @@ const (
 	MaxSize = 4 << 20
 	// HashSize is the length of a Hash, in bytes.
 	HashSize = 32
-
-	// serialWriteSize is the largest write that the BLAKE3 library hashes on
-	// the calling goroutine. Larger writes fan out and cost 50-70% more CPU.
-	serialWriteSize = 48 << 10
 )
 
 // Hash is the name of a block: the BLAKE3-256 hash of its bytes.
 type Hash [HashSize]byte
 
-var hashers = sync.Pool{New: func() any { return blake3.New(HashSize, nil) }}
-
 // Sum returns the hash of data.
-func Sum(data []byte) Hash {
-	if len(data) <= serialWriteSize {
-		return blake3.Sum256(data)
-	}
-	hasher := hashers.Get().(*blake3.Hasher)
-	defer hashers.Put(hasher)
-	hasher.Reset()
-	for len(data) > 0 {
-		length := min(len(data), serialWriteSize)
-		_, _ = hasher.Write(data[:length]) // A hash.Hash never returns an error.
-		data = data[length:]
-	}
-	var hash Hash
-	hasher.Sum(hash[:0])
-	return hash
-}
+func Sum(data []byte) Hash { return getRootHash(compressSubtree(nil, data, 0)) }
 
 // Verify returns an error of the kind Corrupt unless data is the whole block
 // that hash names.

@@ -7,13 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"lukechampine.com/blake3"
+	"lukechampine.com/blake3/bao"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
 )
 
 var testLengths = []int{
-	1, 1024, serialWriteSize + 1, GroupSize, GroupSize + 1, 3 * GroupSize, 5*GroupSize - 7, MaxSize - 1, MaxSize,
+	1, 1024, 3*leafSize + 1, GroupSize, GroupSize + 1, 3 * GroupSize, 5*GroupSize - 7, MaxSize - 1, MaxSize,
 }
 
 func makeData(length int) []byte {
@@ -100,5 +101,19 @@ func BenchmarkBuildTree(b *testing.B) {
 	b.SetBytes(MaxSize)
 	for b.Loop() {
 		BuildTree(tree, data)
+	}
+}
+
+func TestHashAndTreeEqualThoseOfTheLibrary(t *testing.T) {
+	lengths := []int{0, 1, MaxSize/2 + 1, MaxSize - 1, MaxSize}
+	for _, boundary := range []int{1 << 10, leafSize, 3 * leafSize, GroupSize, 2 * GroupSize, 5 * GroupSize} {
+		lengths = append(lengths, boundary-1, boundary, boundary+1)
+	}
+	for _, length := range lengths {
+		data, tree := makeData(length), make([]byte, TreeSize(length))
+		expectedTree, _ := bao.EncodeBuf(data, groupShift, true)
+		require.Equal(t, Hash(blake3.Sum256(data)), Sum(data), length)
+		require.Equal(t, Sum(data), BuildTree(tree, data), length)
+		require.Equal(t, expectedTree[:len(tree)], tree, length)
 	}
 }

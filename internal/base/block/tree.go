@@ -1,7 +1,6 @@
 package block
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"lukechampine.com/blake3/bao"
@@ -33,15 +32,8 @@ func BuildTree(tree, data []byte) Hash {
 	if len(data) <= GroupSize {
 		return Sum(data)
 	}
-	// Encode fails only if its reader or writer does, and these cannot.
-	hash, _ := bao.Encode(sliceWriter(tree), bytes.NewReader(data), int64(len(data)), groupShift, true)
-	return hash
-}
-
-type sliceWriter []byte
-
-func (writer sliceWriter) WriteAt(data []byte, offset int64) (int, error) {
-	return copy(writer[offset:int(offset)+len(data)], data), nil
+	binary.LittleEndian.PutUint64(tree, uint64(len(data)))
+	return getRootHash(compressSubtree(tree[treeHeaderSize:], data, 0))
 }
 
 // AlignRange returns the smallest verifiable range of a block of blockLength

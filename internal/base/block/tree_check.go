@@ -2,20 +2,17 @@ package block
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"lukechampine.com/blake3/guts"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 )
 
-const parentNodeSize = 2 * HashSize
-
 // VerifyTree returns an error of the kind Corrupt unless tree is the hash tree of the block with hash and
 // blockLength, which must exceed GroupSize. VerifyRange checks only the nodes above its range.
 func VerifyTree(hash Hash, blockLength int, tree []byte) error {
 	if len(tree) != TreeSize(blockLength) || binary.LittleEndian.Uint64(tree) != uint64(blockLength) ||
-		!isSubtreeValid(decodeChainingValue(hash[:]), blockLength, tree[8:], guts.FlagRoot) {
+		!isSubtreeValid(decodeChainingValue(hash[:]), blockLength, tree[treeHeaderSize:], guts.FlagRoot) {
 		return fserr.New(fserr.Corrupt, "block %s: the hash tree does not match the hash", hash)
 	}
 	return nil
@@ -27,10 +24,10 @@ func isSubtreeValid(expected [8]uint32, length int, nodes []byte, flags uint32) 
 		return true
 	}
 	left, right := decodeChainingValue(nodes), decodeChainingValue(nodes[HashSize:])
-	leftLength := 1 << (bits.Len(uint(length-1)) - 1)
+	leftLength := getLeftSize(length)
 	return guts.ChainingValue(guts.ParentNode(left, right, &guts.IV, flags)) == expected &&
-		isSubtreeValid(left, leftLength, nodes[parentNodeSize:], 0) &&
-		isSubtreeValid(right, length-leftLength, nodes[leftLength/GroupSize*parentNodeSize:], 0)
+		isSubtreeValid(left, leftLength, nodes[parentSize:], 0) &&
+		isSubtreeValid(right, length-leftLength, nodes[parentSize+getParentBytes(leftLength):], 0)
 }
 
 func decodeChainingValue(encoded []byte) (value [8]uint32) {
