@@ -43,6 +43,7 @@ type socket struct {
 	isHandshaking bool
 
 	// The reader's state.
+	reader      *socketReader
 	expectsBulk bool
 	readBuffer  []byte
 	unread      []byte // the tail of readBuffer
@@ -77,7 +78,8 @@ func newSocket(connection *net.TCPConn) (*socket, error) {
 			int(unacknowledgedTimeout.Milliseconds()))
 	})
 	keepAliveErr := connection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveDelay})
-	return &socket{Conn: connection, raw: raw, isHandshaking: true}, errors.Join(err, optionErr, keepAliveErr)
+	created := &socket{Conn: connection, raw: raw, reader: newSocketReader(connection, raw), isHandshaking: true}
+	return created, errors.Join(err, optionErr, keepAliveErr)
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
@@ -101,7 +103,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 }
 
 func (s *socket) readFromKernel(destination []byte) (int, error) {
-	byteCount, err := s.Conn.Read(destination)
+	byteCount, err := s.reader.read(destination)
 	if byteCount > 0 && !s.bodyStartTime.IsZero() && time.Since(s.bodyStartTime) >= slowBodyDuration {
 		s.slowBodyReadTime.Store(new(time.Now()))
 	}
@@ -149,9 +151,7 @@ func (s *socket) flush() {
 	// Any failure of this attempt recurs in drain, which reports it.
 	writtenBytes := 0
 	_ = s.raw.Write(func(descriptor uintptr) bool {
-		if byteCount, err := unix.Writev(int(descriptor), batch); err == nil {
-			writtenBytes = byteCount
-		}
+		writtenBytes = writeAvailable(descriptor, batch)
 		return true
 	})
 	if writtenBytes == countBytes(batch) {

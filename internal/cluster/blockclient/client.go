@@ -110,6 +110,7 @@ func (c *Client) Put(ctx context.Context, hash block.Hash, data []byte, epoch id
 			return c.puts.sortByHealth(clusterMap.GetCandidates(placement.GetGroup(hash)))
 		},
 		call: func(ctx context.Context, version ids.MapVersion, node *placement.Node) ([]byte, error) {
+			growStack(0)
 			request := &storagepb.PutRequest{
 				Hash: hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID),
 			}
