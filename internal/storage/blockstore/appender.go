@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	maxBatchBytes = 4 << 20
 	// maxLargeBatchBytes lets several large blocks share the seeks of a hard disk.
 	maxLargeBatchBytes = 16 << 20
+	// minFastBytesPerSecond exceeds the rate of a hard disk.
+	minFastBytesPerSecond = 300e6
 )
 
 // record is a record to be written to a segment and then added to the index.
@@ -70,6 +73,10 @@ type appender struct {
 
 	// hasFailed is set while the last batch has failed.
 	hasFailed atomic.Bool
+	// isFast is set while the last batch has reached minFastBytesPerSecond.
+	isFast atomic.Bool
+	// pendingBytes is the size of the records of the running calls of append.
+	pendingBytes atomic.Int64
 
 	// mu guards the fields below. It is never held during I/O.
 	mu sync.Mutex
@@ -83,7 +90,7 @@ func (store *Store) newAppender(id appenderID) *appender {
 	lastDone := make(chan struct{})
 	close(lastDone)
 	batchBytes := int64(maxBatchBytes)
-	if id == largeCachedAppender || id == largeDirectAppender {
+	if id == largeCachedAppender || id == largeDirectAppender || id >= secondCachedAppender {
 		batchBytes = store.space.largeBatchBytes
 	}
 	return &appender{
@@ -94,6 +101,9 @@ func (store *Store) newAppender(id appenderID) *appender {
 
 // append returns when the records are durable and applied to the index.
 func (appender *appender) append(records ...*record) error {
+	byteCount := sumRecordSizes(records)
+	appender.pendingBytes.Add(byteCount)
+	defer appender.pendingBytes.Add(-byteCount)
 	appender.mu.Lock()
 	isLeader := appender.open == nil || appender.open.byteCount >= appender.batchBytes
 	if isLeader {
@@ -101,7 +111,7 @@ func (appender *appender) append(records ...*record) error {
 	}
 	joined := appender.open
 	joined.records = append(joined.records, records...)
-	joined.byteCount += sumRecordSizes(records)
+	joined.byteCount += byteCount
 	appender.mu.Unlock()
 
 	if isLeader {
@@ -111,7 +121,9 @@ func (appender *appender) append(records ...*record) error {
 			appender.open = nil
 		}
 		appender.mu.Unlock()
+		startTime := time.Now()
 		joined.err = appender.commit(joined.records)
+		appender.isFast.Store(float64(joined.byteCount) >= minFastBytesPerSecond*time.Since(startTime).Seconds())
 		appender.hasFailed.Store(joined.err != nil)
 		close(joined.done)
 	}

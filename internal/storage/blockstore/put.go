@@ -31,6 +31,9 @@ const (
 	largeCachedAppender
 	largeDirectAppender
 	relocationAppender
+	secondCachedAppender
+	secondDirectAppender
+	thirdDirectAppender
 )
 
 var appenderModes = [...]writeMode{
@@ -40,6 +43,30 @@ var appenderModes = [...]writeMode{
 	largeCachedAppender:  writeCached,
 	largeDirectAppender:  writeDirect,
 	relocationAppender:   writeDirect,
+	secondCachedAppender: writeCached,
+	secondDirectAppender: writeDirect,
+	thirdDirectAppender:  writeDirect,
+}
+
+// overflowAppenders take the large blocks of a busy appender, whose one thread cannot keep a fast disk busy.
+var overflowAppenders = map[appenderID][]appenderID{
+	largeCachedAppender: {secondCachedAppender},
+	largeDirectAppender: {secondDirectAppender, thirdDirectAppender},
+}
+
+// balanceAppenders returns the appender with the least backlog among primary and its overflow appenders. A disk that
+// seeks gets only primary, because concurrent writes would slow it.
+func (store *Store) balanceAppenders(primary appenderID) *appender {
+	selected := store.appenders[primary]
+	if !selected.isFast.Load() {
+		return selected
+	}
+	for _, id := range overflowAppenders[primary] {
+		if other := store.appenders[id]; other.pendingBytes.Load() < selected.pendingBytes.Load() {
+			selected = other
+		}
+	}
+	return selected
 }
 
 // CacheHint says whether a new copy is worth space in the page cache.
@@ -165,7 +192,7 @@ func (store *Store) appendRecords(target appenderID, records ...*record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	switch err := store.appenders[target].append(records...); {
+	switch err := store.balanceAppenders(target).append(records...); {
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 		return fserr.New(fserr.NoSpace, "%v", err)
 	case err != nil:

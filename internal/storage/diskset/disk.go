@@ -54,6 +54,9 @@ func (disk *disk) fenceFileSystem(fileSystem vfs.FS) vfs.FS {
 		if operation.Kind >= errorfs.OpFileClose { // The remaining kinds are calls on open files.
 			return nil
 		}
+		if operation.Kind == errorfs.OpGetDiskUsage { // It precedes each put, and uses no file.
+			return disk.attachment.Err()
+		}
 		if current, isReplaced := disk.readReplacement(); isReplaced && current.hasStore {
 			return errDirectoryReplaced
 		}
