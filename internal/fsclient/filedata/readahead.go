@@ -22,6 +22,8 @@ const (
 	// A scan is sequential once it has read sequentialBytes in two or more reads.
 	sequentialBytes = 512 << 10
 	maxWindowBytes  = 64 << 20
+	// A scan of up to maxSignatureBytes from offset 0 may only detect the file's format.
+	maxSignatureBytes = 32 << 10
 	// A scan from offset 0 that passes maxHeaderBytes probably reads the whole file. Its
 	// window is then wholeFileFactor times what it has read.
 	maxHeaderBytes  = chunkSize / 2
@@ -132,8 +134,10 @@ func (s *scan) getExpiry() int64 {
 func (s *scan) choosePrefetchEnd(shareBytes int64) int64 {
 	var end int64
 	switch {
+	case s.start == 0 && s.readBytes <= maxSignatureBytes:
+		end = min(MaxSmallFileBytes, shareBytes)
 	case s.start == 0:
-		// The first read fetches the first chunk, and thus a small file at once.
+		// The first chunk is one get, and thus a file of medium size.
 		windowBytes := int64(chunkSize)
 		if s.readBytes > maxHeaderBytes {
 			windowBytes = min(wholeFileFactor*s.readBytes, maxWindowBytes)

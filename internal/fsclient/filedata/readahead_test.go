@@ -157,3 +157,16 @@ func TestBlockListCacheEvictsTheLeastRecentlyUsedPageOfAnyVersion(t *testing.T) 
 	cache.addPage(&lists[2], page{end: 1}, capacityBytes)
 	require.Equal(t, []bool{true, false, true}, []bool{isCached(0), isCached(1), isCached(2)})
 }
+
+func TestReadOfASignatureFetchesNoWholeChunk(t *testing.T) {
+	const kernelFirstReadBytes = 16 << 10
+	store := newCountingStore(t, 256<<20)
+	reader := store.addFile(testInode, 2*chunkSize, chunkSize)
+	_, err := reader.ReadAt(t.Context(), make([]byte, kernelFirstReadBytes), 0)
+	require.NoError(t, err)
+	require.EqualValues(t, MaxSmallFileBytes, store.fetchedBytes.Load())
+
+	store.readRegion(reader, kernelFirstReadBytes, 8*kernelReadBytes)
+	require.EqualValues(t, chunkSize, store.fetchedBytes.Load())
+	require.EqualValues(t, 2, store.getCount.Load())
+}
