@@ -80,7 +80,8 @@ The first and last rows are alternating runs of `bench large-files --parts share
   into a job's cgroup was rejected, since a batch scheduler treats every process there as the job's.
 - The guess that a child cannot hang a killed mount was wrong at first. go-fuse opens `/dev/fuse` without `O_CLOEXEC`, so every child held the connection
   open while it waited for a reply. The first kill during a scan hung all 16 jobs.
-- Four jobs are now faster than one, so one would probably gain too. It does not get batches, because its pages should count towards its own cgroup.
+- Four jobs are now faster than one, so one would probably gain too. It got no batches, because its pages should count towards its own cgroup.
+  That was reversed for long scans ([data-path](data-path.md)).
 
 ## Calls of 4 KiB: the targets are missed
 

@@ -136,6 +136,7 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 		defer d.activeReads.remove(header.Unique)
 		input := requestloop.GetInput[fuse.ReadIn](request)
 		d.fs.recordReadRequest(input)
+		d.fs.attributeLoaderRead(&input.InHeader)
 		finish := d.readAhead.admitRead(input, d.fs.requests.EnsureReader)
 		if finish == nil {
 			d.sendReply(header, encodeReplyHeader(nil, header, fuse.EAGAIN, 0))

@@ -29,8 +29,8 @@ const (
 	// pageLoaderIdleTimeout ends an idle child, and is the delay before the replacement of one that has failed.
 	pageLoaderIdleTimeout = 10 * time.Second
 	maxQueuedBatchCount   = 16
-	// adviceBytes is the kernel's default read-ahead, to which it truncates each POSIX_FADV_WILLNEED.
-	adviceBytes = 128 << 10
+	// adviceBytes is the read-ahead after POSIX_FADV_SEQUENTIAL, to which the kernel truncates POSIX_FADV_WILLNEED.
+	adviceBytes = 256 << 10
 )
 
 // pageBatch is the message to the child.
@@ -58,6 +58,7 @@ func (b *pageBatch) requestPages(pathPrefix string) {
 		return
 	}
 	defer unix.Close(descriptor)
+	err = unix.Fadvise(descriptor, 0, 0, unix.FADV_SEQUENTIAL)
 	for offset := b.Offset; offset < b.Offset+b.Length && err == nil; offset += adviceBytes {
 		err = unix.Fadvise(descriptor, offset, min(adviceBytes, b.Offset+b.Length-offset), unix.FADV_WILLNEED)
 	}
@@ -79,7 +80,7 @@ func (l *pageLoader) isCaller(header *fuse.InHeader) bool {
 	return header.Pid != 0 && header.Pid == l.processID.Load()
 }
 
-// loadPagesAhead notes a READ of pages by the reader h, and queues a batch if it belongs to a shared scan.
+// loadPagesAhead notes a READ of pages by the reader h, and queues a batch if it belongs to a long or shared scan.
 func (fs *fileSystem) loadPagesAhead(n *kernelNode, h *openfile.Handle, input *fuse.ReadIn) {
 	size := h.GetSize()
 	if size < minRetainedBytes || fs.pageLoader.isCaller(&input.InHeader) || n.view.IsCoherent() {
@@ -90,10 +91,21 @@ func (fs *fileSystem) loadPagesAhead(n *kernelNode, h *openfile.Handle, input *f
 	}
 	offset, length := n.pages.scan.Load().recordRead(input.Fh, int64(input.Offset), int64(input.Size))
 	if length = min(length, size-offset); length > 0 {
+		n.pages.scan.Load().userID.Store(input.Uid)
 		select {
 		case fs.pageLoader.queue <- queuedBatch{pageBatch{n.id, offset, length}, threadID(input.Pid)}:
 		default:
 		}
+	}
+}
+
+// attributeLoaderRead gives a READ of the child the user of its scan, whose share and limits then apply to it.
+func (fs *fileSystem) attributeLoaderRead(header *fuse.InHeader) {
+	if !fs.pageLoader.isCaller(header) {
+		return
+	}
+	if scan := fs.nodes.get(nodeID(header.NodeId)).pages.scan.Load(); scan != nil {
+		header.Uid = scan.userID.Load()
 	}
 }
 
@@ -105,7 +117,7 @@ func (fs *fileSystem) runPageLoader(ctx context.Context) {
 			return
 		}
 		if err := fs.runPageLoaderProcess(ctx, first); err != nil && ctx.Err() == nil {
-			fs.options.Logger.Warn("the process that loads pages for shared scans failed", "error", err)
+			fs.options.Logger.Warn("the process that loads pages for scans failed", "error", err)
 			ctxtime.Sleep(ctx, pageLoaderIdleTimeout)
 		}
 	}

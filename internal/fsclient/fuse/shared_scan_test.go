@@ -22,9 +22,11 @@ func simulateScan(t *testing.T, handleCount uint64, end int64, afterRead func(*s
 	return batchBytes
 }
 
-func TestOnlyScansOfSeveralHandlesGetBatches(t *testing.T) {
-	const size = 1 << 30
-	require.Zero(t, simulateScan(t, minSharingHandleCount-1, size, func(*sharedScan) {}))
+func TestOnlyLongScansAndThoseOfSeveralHandlesGetBatches(t *testing.T) {
+	const size, shortSize = 1 << 30, minUnsharedScanBytes - adviceBytes
+	require.Zero(t, simulateScan(t, minSharingHandleCount-1, shortSize, func(*sharedScan) {}))
+	require.Positive(t, simulateScan(t, minSharingHandleCount, shortSize, func(*sharedScan) {}))
+	require.InEpsilon(t, size, simulateScan(t, 1, size, func(*sharedScan) {}), 0.04)
 	require.InEpsilon(t, size, simulateScan(t, minSharingHandleCount, size, func(*sharedScan) {}), 0.02)
 }
 
