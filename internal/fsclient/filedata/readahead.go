@@ -23,7 +23,8 @@ const (
 	sequentialBytes = 512 << 10
 	maxWindowBytes  = 64 << 20
 	// A scan of up to maxSignatureBytes from offset 0 may only detect the file's format.
-	maxSignatureBytes = 32 << 10
+	maxSignatureBytes    = 32 << 10
+	signatureWindowBytes = 2 * block.GroupSize
 	// A scan from offset 0 that passes maxHeaderBytes probably reads the whole file. Its
 	// window is then wholeFileFactor times what it has read.
 	maxHeaderBytes  = chunkSize / 2
@@ -135,7 +136,7 @@ func (s *scan) choosePrefetchEnd(shareBytes int64) int64 {
 	var end int64
 	switch {
 	case s.start == 0 && s.readBytes <= maxSignatureBytes:
-		end = min(MaxSmallFileBytes, shareBytes)
+		end = min(signatureWindowBytes, shareBytes)
 	case s.start == 0:
 		// The first chunk is one get, and thus a file of medium size.
 		windowBytes := int64(chunkSize)

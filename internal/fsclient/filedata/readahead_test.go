@@ -164,7 +164,7 @@ func TestReadOfASignatureFetchesNoWholeChunk(t *testing.T) {
 	reader := store.addFile(testInode, 2*chunkSize, chunkSize)
 	_, err := reader.ReadAt(t.Context(), make([]byte, kernelFirstReadBytes), 0)
 	require.NoError(t, err)
-	require.EqualValues(t, MaxSmallFileBytes, store.fetchedBytes.Load())
+	require.EqualValues(t, signatureWindowBytes, store.fetchedBytes.Load())
 
 	store.readRegion(reader, kernelFirstReadBytes, 8*kernelReadBytes)
 	require.EqualValues(t, chunkSize, store.fetchedBytes.Load())
