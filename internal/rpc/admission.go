@@ -57,9 +57,9 @@ const (
 	classSmallGet fairqueue.Class = iota
 	classSmallPut
 	classLargeGet
-	// classLargePut is admitted before its payload is read, and classAwaitedGet finishes when the client has its
-	// payload. So the window covers the node's link too.
+	// classLargePut is admitted before its payload is read, so that a waiting one takes no memory.
 	classLargePut
+	// classAwaitedGet finishes when the client has its payload, so that the window covers the node's link too.
 	classAwaitedGet
 )
 
@@ -72,7 +72,7 @@ func newAdmissionWindow(endpoint *Endpoint) *fairqueue.Window {
 		RiseInterval: 2 * time.Second, MaxWait: maxAdmissionWait, GetWeights: endpoint.Weights.Load,
 	}
 	if endpoint.Identity.Role != pki.RoleMeta {
-		options.MinCost, options.MaxCost = 16<<20, 4<<30
+		options.MinCost, options.MaxCost = 8<<20, 4<<30
 		options.SharedDelay, options.LoneDelay, options.RiseInterval = 10*time.Millisecond, time.Second, 0
 	}
 	return fairqueue.NewWindow(options)
@@ -138,7 +138,7 @@ func (call *serverCall) submitCall() {
 	default:
 		responseBytes := min(method.decodeResponseBytes(call.request.message), MaxPayloadBytes)
 		if cost = seekCostBytes + int64(responseBytes); responseBytes >= largeTransferBytes {
-			if flow.Class = classLargeGet; c.server.admission.IsShared() {
+			if flow.Class = classLargeGet; c.server.admission.HasSeveralUsers() {
 				flow.Class, call.awaitsDelivery = classAwaitedGet, true
 			}
 		}
@@ -182,9 +182,9 @@ func (call *serverCall) finishAdmission(response Message) {
 	call.connection.server.admission.Finish(&call.ticket, extraCost)
 }
 
-// waitForDelivery returns once the client's machine has acknowledged all that is written, or after a second.
+// waitForDelivery returns once the client's machine has acknowledged all that is written, or after maxAdmissionWait.
 func (c *serverConnection) waitForDelivery(ctx context.Context) {
-	end, deadline := c.socket.writtenBytes.Load(), time.Now().Add(time.Second)
+	end, deadline := c.socket.writtenBytes.Load(), time.Now().Add(maxAdmissionWait)
 	for intervals := backoff.New(200*time.Microsecond, 4*time.Millisecond); time.Now().Before(deadline); {
 		if info := c.readTCPInfo(); info == nil || info.Bytes_acked >= end || !ctxtime.Sleep(ctx, intervals.Next()) {
 			return

@@ -11,6 +11,8 @@ const (
 	restartInterval       = time.Second
 	maxRoundDuration      = 100 * time.Millisecond
 	maxGenerationDuration = 500 * time.Millisecond
+	// maxSharedGenerationDuration lets the transfers of a slow link count until they end.
+	maxSharedGenerationDuration = 4 * time.Second
 	// A client can delay the others of its user once it has heavyClientFactor times MinCost outstanding.
 	heavyClientFactor = 4
 	// medianStep is the factor by which a sample moves the estimate of a median.
@@ -96,7 +98,11 @@ func (c *controller) getAllowedLatency(standard time.Duration) time.Duration {
 }
 
 func (c *controller) getGenerationDuration() time.Duration {
-	return min(max(4*c.getAllowedLatency(c.standardLatency), 2*adjustInterval), maxGenerationDuration)
+	duration := max(4*c.getAllowedLatency(c.standardLatency), 2*adjustInterval)
+	if c.isShared {
+		return min(duration, maxSharedGenerationDuration)
+	}
+	return min(duration, maxGenerationDuration)
 }
 
 // hasSettledAtMinimum reports whether the backlog from a larger size has probably drained.
@@ -123,7 +129,7 @@ func (c *controller) adjustSize(root *node, now time.Time, interval time.Duratio
 		c.size, c.isStarting = c.size/2, false
 	case hasMajority(c.lateCount):
 		c.size, c.isStarting = c.size-c.size/8, false
-	case isFull && c.finishedCount == 0 && (c.earlierCount > 0 && age < maxGenerationDuration || age < stallDuration),
+	case isFull && c.finishedCount == 0 && age < max(stallDuration, c.getGenerationDuration()),
 		isFull && c.finishedCount > 0 && c.finishedCost < c.size && age < c.getGenerationDuration():
 		return // An earlier backlog is draining, or only the fastest calls have finished.
 	case isFull && c.finishedCount == 0 && c.earlierCount > 0:

@@ -29,9 +29,8 @@ type WindowOptions struct {
 // A call that waits for an election, a lease or a hung disk uses no capacity. So a call counts only for two
 // generations, each of which lasts for a few times the expected latency.
 type Window struct {
-	options WindowOptions
-	// isShared copies controller.isShared.
-	isShared atomic.Bool
+	options         WindowOptions
+	hasSeveralUsers atomic.Bool
 
 	mu         sync.Mutex
 	scheduler  scheduler
@@ -186,7 +185,11 @@ func (w *Window) advanceLocked(now time.Time) {
 		w.generation, w.generationTime, w.runningCosts = w.generation+1, now, [2]int64{0, w.runningCosts[0]}
 	}
 	w.controller.adjustSize(&w.scheduler.root, now, interval)
-	w.isShared.Store(w.controller.isShared)
+	userCount := len(w.scheduler.root.children)
+	if w.scheduler.root.children[nodeKey{}] != nil {
+		userCount--
+	}
+	w.hasSeveralUsers.Store(userCount > 1)
 	if w.scheduler.root.waiterCount > 0 && now.Sub(w.expiryTime) >= w.options.MaxWait/8 {
 		w.expiryTime = now
 		w.expireWaitersLocked(now)
@@ -226,8 +229,8 @@ func (w *Window) monitorQueue() {
 	}
 }
 
-// IsShared reports whether the load of one flow could delay another.
-func (w *Window) IsShared() bool { return w.isShared.Load() }
+// HasSeveralUsers reports whether at least two users other than NoUser have called recently.
+func (w *Window) HasSeveralUsers() bool { return w.hasSeveralUsers.Load() }
 
 // HasWaiters reports whether the user of flow has a waiting call from its client.
 func (w *Window) HasWaiters(flow Flow) bool {
