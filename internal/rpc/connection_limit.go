@@ -3,12 +3,18 @@ package rpc
 import (
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
-// evictionSampleSize makes the cost of a new connection independent of the number of connections.
-const evictionSampleSize = 128
+const (
+	// evictionSampleSize makes the cost of a new connection independent of the number of connections.
+	evictionSampleSize = 128
+	// If most connections have a call in flight, as long polls cause, the idle ones are those that have just connected
+	// or been answered. Their clients would dial again at once, so they are closed only after minContendedIdleTime.
+	minContendedIdleTime = 10 * time.Second
+)
 
 // connectionLimit keeps the idle connections of clients from using the descriptors that a
 // node needs for its files. A client dials again when it next calls.
@@ -38,22 +44,32 @@ func (l *connectionLimit) addConnection(added *serverConnection) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.mu.connections) >= l.maxCount {
-		var oldest *serverConnection
-		sampleCount := 0
-		for c := range l.mu.connections { // The iteration starts at a random element.
-			if c.callCount.Load() == 0 && (oldest == nil || c.lastCallTime.Load() < oldest.lastCallTime.Load()) {
-				oldest = c
-			}
-			if sampleCount++; sampleCount == evictionSampleSize {
-				break
-			}
-		}
-		if oldest != nil {
+		if oldest := l.chooseIdleConnectionLocked(); oldest != nil {
 			delete(l.mu.connections, oldest)
 			oldest.close()
 		}
 	}
 	l.mu.connections[added] = true
+}
+
+// chooseIdleConnectionLocked returns nil if no connection of its sample should be closed.
+func (l *connectionLimit) chooseIdleConnectionLocked() (oldest *serverConnection) {
+	sampleCount, idleCount := 0, 0
+	for c := range l.mu.connections { // The iteration starts at a random element.
+		if c.callCount.Load() == 0 {
+			if idleCount++; oldest == nil || c.lastCallTime.Load() < oldest.lastCallTime.Load() {
+				oldest = c
+			}
+		}
+		if sampleCount++; sampleCount == evictionSampleSize {
+			break
+		}
+	}
+	if oldest != nil && 2*idleCount < sampleCount &&
+		time.Since(oldest.server.startTime)-time.Duration(oldest.lastCallTime.Load()) < minContendedIdleTime {
+		return nil
+	}
+	return oldest
 }
 
 func (l *connectionLimit) removeConnection(removed *serverConnection) {

@@ -32,3 +32,16 @@ func TestConnectionLimitClosesTheLongestIdleConnection(t *testing.T) {
 	_, _, err := bulkEchoMethod.Call(t.Context(), pools[0], f.address, &rawMessage{}, []byte("block"))
 	require.NoError(t, err)
 }
+
+func TestNewConnectionAmongLongPollsIsNotClosed(t *testing.T) {
+	server, limit := &Server{startTime: time.Now()}, newConnectionLimit()
+	var added *serverConnection
+	for _, callCount := range []int32{1, 1, 1, 0} {
+		added = &serverConnection{connection: new(connection), server: server}
+		added.callCount.Store(callCount)
+		limit.mu.connections[added] = true
+	}
+	require.Nil(t, limit.chooseIdleConnectionLocked())
+	server.startTime = server.startTime.Add(-minContendedIdleTime)
+	require.Same(t, added, limit.chooseIdleConnectionLocked())
+}

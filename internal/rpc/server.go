@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -39,6 +40,8 @@ type Server struct {
 	workers         workerPool
 	admission       *fairqueue.Window
 	connectionLimit *connectionLimit
+	tlsConfig       *tls.Config
+	handshakeSlots  *semaphore.Weighted
 	tunnelSlots     *semaphore.Weighted
 	startTime       time.Time
 
@@ -62,8 +65,11 @@ func newServer(endpoint *Endpoint) *Server {
 		slowBodyBudget:  semaphore.NewWeighted(slowBodyBudgetBytes),
 		admission:       newAdmissionWindow(endpoint),
 		connectionLimit: newConnectionLimit(),
+		tlsConfig:       endpoint.tlsConfig.Clone(),
+		handshakeSlots:  semaphore.NewWeighted(handshakeSlotCount),
 		startTime:       time.Now(),
 	}
+	server.tlsConfig.GetConfigForClient = acquireHandshakeSlot
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	if endpoint.Identity.Role == pki.RoleMeta {
 		server.tunnelSlots = semaphore.NewWeighted(int64(server.connectionLimit.maxCount / connectionsPerTunnel))

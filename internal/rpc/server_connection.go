@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -49,7 +48,7 @@ type serverConnection struct {
 
 func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
 	logger := slog.With("remote_address", tcpConnection.RemoteAddr().String())
-	connection, err := newConnection(s.ctx, tcpConnection, tls.Server, s.endpoint.tlsConfig, s.endpoint.Clock)
+	connection, err := s.acceptConnection(tcpConnection)
 	if err != nil {
 		if !errors.Is(err, io.EOF) && s.ctx.Err() == nil {
 			logger.Warn("connection refused", "error", err)
