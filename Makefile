@@ -3,7 +3,8 @@ MODULE := github.com/vulcan-fs/vulcan
 GOLANGCI_LINT_VERSION := v2.15.0
 TOOLS := $(shell go env GOPATH)/bin/vulcan-tools
 GOLANGCI_LINT := $(TOOLS)/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
-SHELL_SCRIPTS := .ci/run packaging/build-packages packaging/mount.vulcan $(shell find scripts -type f)
+PYTHON_SOURCES := $(shell grep -rl '^\#!.*python' scripts) $(shell find test -name '*.py')
+SHELL_SCRIPTS := .ci/run packaging/build-packages packaging/mount.vulcan $(filter-out $(PYTHON_SOURCES),$(shell find scripts -type f))
 
 .PHONY: build install test test-dependencies test-unit test-simulation test-cluster test-kernels test-kernels-all lint deb rpm proto
 
@@ -42,6 +43,8 @@ lint: $(GOLANGCI_LINT)
 	go vet $(PACKAGES)
 	$(GOLANGCI_LINT) run --allow-parallel-runners $(PACKAGES)
 	shellcheck $(SHELL_SCRIPTS)
+	flake8 --max-line-length 120 --extend-ignore E203 $(PYTHON_SOURCES)
+	mypy --strict --ignore-missing-imports --scripts-are-modules --cache-dir /dev/null $(PYTHON_SOURCES)
 
 $(GOLANGCI_LINT):
 	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

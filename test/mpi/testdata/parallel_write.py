@@ -14,11 +14,11 @@ ROW_LENGTH = 100_003  # Not a multiple of the page size.
 ROUND_COUNT = 3
 
 
-def make_row(index):
+def make_row(index: int) -> "numpy.typing.NDArray[numpy.int64]":
     return numpy.arange(ROW_LENGTH, dtype="i8") + 1 + index * ROW_LENGTH
 
 
-def write_raw_file(world, path, options):
+def write_raw_file(world: MPI.Intracomm, path: str, options: list[str]) -> None:
     file = MPI.File.Open(world, path, MPI.MODE_CREATE | MPI.MODE_WRONLY)
     if "truncate" in options:
         file.Set_size(0)
@@ -34,7 +34,7 @@ def write_raw_file(world, path, options):
     file.Close()
 
 
-def write_hdf5_file(world, path, options):
+def write_hdf5_file(world: MPI.Intracomm, path: str, options: list[str]) -> None:
     file = h5py.File(path, "w", driver="mpio", comm=world)
     rows = file.create_dataset("rows", (ROUND_COUNT * world.size, ROW_LENGTH), dtype="i8")
     for index in range(world.rank, len(rows), world.size):
@@ -48,7 +48,7 @@ def write_hdf5_file(world, path, options):
     file.close()
 
 
-def copy_chunks(world, path, options):
+def copy_chunks(world: MPI.Intracomm, path: str, options: list[str]) -> None:
     """Makes the system calls of a parallel copy tool, such as dcp."""
     if world.rank == 0:
         if not os.path.exists(path):
@@ -82,14 +82,14 @@ def copy_chunks(world, path, options):
         sys.exit(1)
 
 
-def check_file(path, options, rank_count):
+def check_file(path: str, options: list[str], rank_count: int) -> None:
     actual = h5py.File(path, "r")["rows"][:].ravel() if "hdf5" in options else numpy.fromfile(path, dtype="i8")
     expected = numpy.concatenate([make_row(index) for index in range(ROUND_COUNT * rank_count)])
     if not numpy.array_equal(actual, expected):
-        sys.exit(f"{path} has {numpy.count_nonzero(actual)} nonzero values, and differs from the {len(expected)} expected")
+        sys.exit(f"{path} has {numpy.count_nonzero(actual)} nonzero values of {len(expected)}, and is wrong")
 
 
-def main():
+def main() -> None:
     action, workload, *arguments = sys.argv[1:]
     options, world = workload.split("+"), MPI.COMM_WORLD
     if action == "check":
