@@ -59,7 +59,7 @@ def copy_chunks(world: MPI.Intracomm, path: str, options: list[str]) -> None:
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
     for index in range(world.rank * ROUND_COUNT, (world.rank + 1) * ROUND_COUNT):
         row = make_row(index)
-        os.pwrite(descriptor, row, index * row.nbytes)
+        os.pwrite(descriptor, row.tobytes(), index * row.nbytes)
     if world.rank == world.size - 1:
         os.ftruncate(descriptor, ROUND_COUNT * world.size * row.nbytes)
     # With "reverse", the ranks save in descending order, after all have written.
