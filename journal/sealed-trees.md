@@ -25,6 +25,10 @@ manifest's hashes open all files of the tree, so a tree must lie in one project.
 saves, two competing commands and kills. While a seal holds, the shards must equal the manifest. Without a kill, unsealing the roots must leave no
 mark. 5,000 seeds pass. The kernel's part is tested on a real mount, with pauses.
 
+Five planted bugs failed within 14 seeds: steps on a frozen inode, unfrozen partitions, a publication after the end of the seal, no cleanup after
+that end, and a directory's state from before its listing. 600 seeds missed the removal of either wait for earlier transactions, so
+`TestN7AbortOfAnEarlierTransactionChangesNoFrozenFile` covers that case.
+
 What the simulation and the first tests found:
 
 - A rename of a second hard link, in a directory that was not frozen yet, changed a frozen file (seed 625). A frozen inode now keeps its ctime, and a

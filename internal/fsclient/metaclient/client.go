@@ -64,6 +64,7 @@ type Client struct {
 	leases        *leasecache.Holder
 	channels      *mutationChannelPool
 	readSlots     readSlots
+	firstReads    firstReads
 	renewalSlots  readSlots
 	listings      listingTimes
 	listingCopies listingCopies

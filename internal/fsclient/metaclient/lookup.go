@@ -28,7 +28,7 @@ func (c *Client) lookupStoredName(
 		leased := c.leases.Lookup(caller, directory, name)
 		if leased.Remaining == 0 {
 			start := leasecache.ReadLeaseClock()
-			defer c.waitBeforeRead(ctx, directory, leased.IsExpired, func() (isLeased, isExpired bool) {
+			defer c.waitBeforePathRead(ctx, key, leased.IsExpired, func() (isLeased, isExpired bool) {
 				leased = c.leases.LookupSince(caller, directory, name, start)
 				return leased.Remaining > 0, leased.IsExpired
 			})()
@@ -181,10 +181,15 @@ func (c *Client) getInodeState(ctx context.Context, inode ids.Inode, allowsParti
 	isSufficient := func() bool { return leased.Remaining > 0 && (allowsPartial || !leased.IsPartial) }
 	if !isSufficient() {
 		start := leasecache.ReadLeaseClock()
-		defer c.waitBeforeRead(ctx, inode, leased.IsExpired, func() (isLeased, isExpired bool) {
+		checkLeases := func() (isLeased, isExpired bool) {
 			leased = c.leases.GetStateSince(inode, start)
 			return isSufficient(), leased.IsExpired
-		})()
+		}
+		if allowsPartial {
+			defer c.waitBeforePathRead(ctx, leasepb.MakeDirectoryKey(inode), leased.IsExpired, checkLeases)()
+		} else {
+			defer c.waitBeforeRead(ctx, inode, leased.IsExpired, checkLeases)()
+		}
 	}
 	if isSufficient() {
 		c.leaseHitCount.Inc()
