@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -150,8 +151,10 @@ func (h *Holder) pollRecalls(ctx context.Context, address string) {
 // suspend, which would stretch a lease.
 func ReadBootClock() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", err))
+	// The call never blocks, and each leased lookup makes one, so the runtime need not know of it.
+	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
+	if errno != 0 {
+		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", errno))
 	}
 	return time.Duration(now.Nano())
 }
