@@ -25,6 +25,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
+// mountHugePageBytes exceeds the heap of a busy mount with the default block cache.
+const mountHugePageBytes = 1 << 30
+
 // MountOptions has the settings of a mount that no configuration file has. They are fields of fuse.Options.
 type MountOptions struct {
 	IsPathImmutable      bool
@@ -47,6 +50,10 @@ func RunMount(ctx context.Context, file *config.File, options MountOptions) erro
 	defer signal.Stop(interrupts)
 	// systemd repeats SIGTERM after its stop timeout, which must not end the process while files are open.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
+	// A huge page stays resident as a whole, which a memory limit may not allow.
+	if budget, _ := memorybudget.ReadBudget(); budget == memorybudget.Unlimited { // WatchBudget logs the error.
+		heapgoal.UseHugePages(mountHugePageBytes)
+	}
 	heapgoal.Start()
 	ctxtime.WatchPauses()
 	markDescriptorsCloseOnExec()
@@ -87,7 +94,10 @@ func RunMount(ctx context.Context, file *config.File, options MountOptions) erro
 		})
 		watchContext, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
 		defer stopWatching()
-		go memorybudget.WatchBudget(watchContext, p.logger, client.Files.ApplyBudget)
+		go memorybudget.WatchBudget(watchContext, p.logger, func(ctx context.Context, budget memorybudget.Budget) {
+			heapgoal.DisableHugePages()
+			client.Files.ApplyBudget(ctx, budget)
+		})
 		server, err := fuse.Start(client, fuse.Options{
 			Path:              file.Mount.Path,
 			IsPathImmutable:   options.IsPathImmutable,

@@ -13,3 +13,8 @@ func UseHugePages(sizeBytes int) {
 	_ = unix.Madvise(make([]byte, sizeBytes), unix.MADV_HUGEPAGE) // It fails on a kernel without huge pages.
 	debug.FreeOSMemory()
 }
+
+// DisableHugePages keeps the kernel from making further huge pages, also from memory that the runtime has released.
+func DisableHugePages() {
+	_ = unix.Prctl(unix.PR_SET_THP_DISABLE, 1, 0, 0, 0) // Linux 3.15 and later accept these arguments.
+}
