@@ -67,7 +67,7 @@ func newAdmissionWindow(endpoint *Endpoint) *fairqueue.Window {
 	options := fairqueue.WindowOptions{
 		// MaxCost bounds the goroutines behind which Raft waits for a core. A quarter of it lowered a saturated node's
 		// rate by 13 to 28% (journal/overload.md).
-		MinCost: int64(8*runtime.GOMAXPROCS(0)) * workCosts[WorkMutation], MaxCost: 4096 * workCosts[WorkMutation],
+		MinCost: int64(4*runtime.GOMAXPROCS(0)) * workCosts[WorkMutation], MaxCost: 4096 * workCosts[WorkMutation],
 		SharedDelay: 500 * time.Microsecond, LoneDelay: 50 * time.Millisecond,
 		RiseInterval: 2 * time.Second, MaxWait: maxAdmissionWait, GetWeights: endpoint.Weights.Load,
 	}

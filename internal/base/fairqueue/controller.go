@@ -1,6 +1,7 @@
 package fairqueue
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 )
@@ -79,7 +80,8 @@ func (c *controller) recordLatency(ticket *Ticket, latency time.Duration) {
 		return
 	}
 	c.finishedCount, c.finishedCost = c.finishedCount+1, c.finishedCost+ticket.cost
-	c.nextStandardLatency = max(c.nextStandardLatency, *standard)
+	// Without a standard the window shrinks until it has one, for which slow calls must count until they end.
+	c.nextStandardLatency = max(c.nextStandardLatency, cmp.Or(*standard, latency/4))
 	allowed := c.getAllowedLatency(*standard)
 	if latency <= *standard+(allowed-*standard)/4 {
 		c.promptCount++

@@ -180,7 +180,9 @@ func (q *quorum) waitForSuccess(ctx context.Context) error {
 		timer.Reset(min(time.Until(q.getNextEventTime(deadline.GetTime())), checkInterval-time.Since(checkTime)))
 		select {
 		case finished := <-q.results:
-			q.recordResult(finished)
+			if q.recordResult(finished); rpc.IsAdmissionRefusal(finished.err) {
+				deadline = ctxtime.NewDeadline(timeout) // The node is alive, and overload fails no call.
+			}
 		case <-timer.C:
 			runtime.Gosched() // A timer bypasses the run queue in which results wait.
 		case <-ctx.Done():

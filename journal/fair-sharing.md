@@ -1,0 +1,62 @@
+# Fair sharing
+
+## Problem
+
+In 0.5.0 one client's 4,096 concurrent creates delayed another's save by seconds, and so did 16 large writes on the saver's own mount. Admission
+was fair only beyond 4,096 running calls, and by connection. A mount's buffers and bulk connections were first come, first served.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| The scheduler | Hierarchical start-time fair queueing over user, client and class, in `fairqueue`. A flow that starts to wait goes first | Deficit round robin makes a light flow wait for a whole round |
+| How a call names its user | The high half of the call id, which old servers echo and old clients leave at 0 | A longer header needs a new protocol version. A message field is unknown until the message is decoded |
+| How many calls run | A window that keeps the median latency near twice that at low load, while one flow could delay another | A fixed limit suits one disk only. A short window at all times halves a saturated node's rate |
+| Where caps are enforced | In the clients, with shares from the control leader | A part of the cap per node: 100 MB/s over 600 nodes is one block per 25 s. A wait on a server also runs into hedges and timeouts |
+| Small transfers | A side connection, only if the main one has a large transfer | A permanent second connection doubles 1.5 million connections |
+
+The rejected options were reasoned, not built.
+
+## Measurements
+
+An idle 32-core AMD EPYC virtual machine, on tmpfs. Each metadata node had one core, the four storage nodes one, and the mount two, with `tbf` at
+1 Gbit/s. A caller saved 4 KiB and ran `ls -l` every 10 ms. "Off" is the same commit without admission, side connections or the buffers' reserve.
+The ranges are over three runs, or nine for "off". Times are in ms.
+
+| Load | Window | Save: median | p99 | `ls -l`: p99 | The load's rate |
+| --- | --- | --- | --- | --- | --- |
+| None | | 3.1 to 4.2 | 5 to 8 | 2 | |
+| 4,096 creates of another client | Off | 35 to 157 | 361 to 1,321 | 47 to 429 | 14,200 to 18,100 files/s |
+| | At least 8 mutations per core | 8.4 to 9.6 | 38 to 45 | 7 to 11 | 7,100 to 8,000 |
+| | **4** | 6.1 to 6.9 | 23 to 33 | 5 to 10 | 6,600 to 7,500 |
+| | 2 | 5.9 to 7.7 | 21 to 31 | 3 to 8 | 5,100 to 6,700 |
+| 16 large writes on the mount | Off | 118 to 2,122 | 1,344 to 3,417 | 16 to 26 | 121 to 124 MB/s |
+| | On (nine runs) | 15 to 17 | 31 to 56; longest 88 | 7 to 9 | 122 to 124 MB/s |
+
+**The target of a p99 within twice the idle one is missed, at 4 to 6 times.** The window is at its minimum, and a lower one gains little. The probable
+cause is garbage collection and compaction on a node's only core, which the remaining load still saturates; that was not profiled. **The protection halves the
+saturating user's rate,** because Raft batches shrink. So a lone user, or similar clients of one user, get 50 ms of further queueing.
+
+`vulcan bench wave --scale 0.5` on 4 mounts gave 406, 481, 680, 676, 682 and 652 thousand jobs per hour off, and 656, 604, 660, 642, 707 and 682 on, in alternating
+pairs. The host disturbed the first pair of each. The means of the others are 672 and 673. An uncontended call spends 0.35 µs in the window.
+
+The steps for the save beside large writes, on a loaded machine with one run each:
+
+| Step | Median | Longest |
+| --- | --- | --- |
+| Before | 4,473 | 4,591 |
+| A reserve of buffer space, and a side connection | 37 to 42 | 843 to 1,131 |
+| An upload window of 1 block while round trips are long | 19 | 308, and the link carried 91 MB/s |
+| The same with 2 blocks | 25 | 1,759 |
+| 4 blocks, a push of dropped segments and an early dial (three runs) | 24 to 28 | 63 to 181 |
+
+## What went wrong
+
+- Few bytes in flight do not keep the interface's queue from overflowing: BBR filled it with three flows. The long saves were dropped segments and SYNs.
+- The first controller decided every 5 ms from all finished calls. Under a latency of 20 ms it oscillated. It now judges only the calls that began under the present size.
+- The latency at low load followed the load: a node's follower work delays even an empty window, so its standard rose from 0.7 to 30 ms within 5 s. It now rises slowly while shared.
+- A get ended when its handler did, so a saturated link was invisible. With several users it now ends at the client's acknowledgement. On links of 150 Mbit/s, a user
+  with one mount beside one with three went from 29% of the bytes to 32% and 39%, in single runs.
+- **Puts still divide a storage node's link by client, not by user.** The kernel buffers whole payloads before the server admits them. A call that waited for a turn
+  before each payload left that user at 24%, as without it, and was removed. Its requests probably waited behind earlier payloads on their own connection.
+- `Overloaded` also reports permanent conditions, such as the limit of sessions. Only an admission refusal may restart a call's timeout.
