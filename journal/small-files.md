@@ -29,6 +29,15 @@ A mutation takes two, one to the leader and one from there to a follower. A put 
 
 The directory's state is not renewed after a link across shards, whose intent is still pending. That leaves one read per file in conda's second phase.
 
+Milliseconds per file at 2 ms, for 150 files. This is one run of both builds together on four cores of a busy machine, so it only confirms the counts.
+
+| | `tar x` | `cp -r` | `rsync` | `rm -r` |
+| --- | --: | --: | --: | --: |
+| 0.5.0 | 23.5 | 14.1 | 39.1 | 5.6 |
+| Now | 18.7 | 13.9 | 33.1 | 5.5 |
+
+`cp -al` looked a quarter slower in that run. In four later pairs it took 8.3 to 8.8 ms against 8.4 to 9.3, so its tree had probably been placed on another shard.
+
 ## Not built
 
 | Design | Gain at 2 ms, by count | Why not |
