@@ -29,14 +29,18 @@ A mutation takes two, one to the leader and one from there to a follower. A put 
 
 The directory's state is not renewed after a link across shards, whose intent is still pending. That leaves one read per file in conda's second phase.
 
-Milliseconds per file at 2 ms, for 150 files. This is one run of both builds together on four cores of a busy machine, so it only confirms the counts.
+Milliseconds per file. Each pair is one run of both builds together on four cores of a busy machine, so it only confirms the counts.
 
 | | `tar x` | `cp -r` | `rsync` | `rm -r` |
 | --- | --: | --: | --: | --: |
-| 0.5.0 | 23.5 | 14.1 | 39.1 | 5.6 |
+| 0.5.0 at 2 ms | 23.5 | 14.1 | 39.1 | 5.6 |
 | Now | 18.7 | 13.9 | 33.1 | 5.5 |
+| 0.5.0 at 0.2 ms | 11.0 | 7.0 | 17.6 | 1.9 |
+| Now | 8.9 | 6.5 | 15.2 | 2.3 |
 
-`cp -al` looked a quarter slower in that run. In four later pairs it took 8.3 to 8.8 ms against 8.4 to 9.3, so its tree had probably been placed on another shard.
+The slower `rm -r` did not recur: in two pairs of about 2,000 calls, the median unlink took 1.67 and 2.02 ms, against 1.81 and 2.15 in 0.5.0.
+
+`cp -al` looked a quarter slower at 2 ms. In four later pairs it took 8.3 to 8.8 ms against 8.4 to 9.3, so its tree had probably been placed on another shard.
 
 ## Not built
 
@@ -66,7 +70,7 @@ over 10,000 entries by inode number. The client therefore follows both orders.
 | `du` | 20,034 and 136 | 507 and 74 |
 | `rm -r` | 20,057 and 711 | 828 and 604 |
 
-`ls -l DIRECTORY` makes four LOOKUP requests and one GETXATTR per entry.
+`ls -l DIRECTORY` makes four LOOKUP requests and one GETXATTR per entry. For 50,000 entries it reached 5,535 a second on those cores.
 
 ## Many appenders
 
