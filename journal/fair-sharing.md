@@ -40,6 +40,15 @@ saturating user's rate,** because Raft batches shrink. So a lone user, or simila
 `vulcan bench wave --scale 0.5` on 4 mounts gave 406, 481, 680, 676, 682 and 652 thousand jobs per hour off, and 656, 604, 660, 642, 707 and 682 on, in alternating
 pairs. The host disturbed the first pair of each. The means of the others are 672 and 673. An uncontended call spends 0.35 µs in the window.
 
+`vulcan-faulttest run SCENARIO --scale 0.1`, on a shared machine with a load average of 60 to 80 on 32 cores. No job failed.
+
+| Scenario | Runs | p99.9 of all calls, ms | Longest call, ms |
+| --- | --- | --- | --- |
+| `wave-healthy` | 2 | 51, 54 | 76, 79 |
+| `wave-peak-kill`: two storage nodes and a metadata node | 2, and one on disk at scale 0.15 | 918, 1,036; 729 | 1,091, 1,098; 1,162 |
+| `wave-restart` | 1, of nine waves | 31 to 322 | 613 |
+| `wave-runaway` | 2 | 222, 274 | 472, 443 |
+
 The steps for the save beside large writes, on a loaded machine with one run each:
 
 | Step | Median | Longest |
