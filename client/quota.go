@@ -40,6 +40,8 @@ type Quota struct {
 	Inode uint64      `json:"inode"`
 	Limit QuotaAmount `json:"limit"`
 	Usage QuotaAmount `json:"usage"`
+	// HistoryBytes estimates what only deleted and overwritten versions take, as of the last garbage collection.
+	HistoryBytes int64 `json:"history_bytes,omitzero"`
 	// SnapshotBytes is what the snapshots of the project's directories pin. It is 0 for scoped credentials.
 	SnapshotBytes int64 `json:"snapshot_bytes,omitzero"`
 }
@@ -64,30 +66,18 @@ func (c *Client) RemoveQuota(ctx context.Context, path string) error {
 
 // ListQuotas returns every project, sorted by path.
 func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
-	usages, limits := make(map[uint64]QuotaAmount), make(map[uint64]QuotaAmount)
-	for _, shard := range c.tree.Core.Control.GetMap().GetShards() {
-		response, err := leaderclient.Call(ctx, c.tree.Core.Control.GetRouter(), shard, namespacepb.GetUsage,
-			&namespacepb.GetUsageRequest{Group: uint32(shard)})
-		if err != nil {
-			return nil, treeclient.ConvertError(err)
-		}
-		for _, quota := range response.Quotas {
-			usage := usages[quota.Project]
-			usages[quota.Project] = QuotaAmount{
-				Bytes: usage.Bytes + quota.GetChargedBytes(), Files: usage.Files + quota.LocalUsage.GetInodes(),
-			}
-			if shard == project.GetRootShard(c.tree) {
-				limits[quota.Project] = QuotaAmount{Bytes: quota.Limit.GetBytes(), Files: quota.Limit.GetInodes()}
-			}
-		}
+	totals, err := c.sumProjects(ctx)
+	if err != nil {
+		return nil, treeclient.ConvertError(err)
 	}
 	pinnedBytes, err := snapshot.NewStore(c.tree.Core).CountPinnedBytes(ctx)
 	if err != nil && !fserr.Is(err, fserr.Denied) {
 		return nil, treeclient.ConvertError(err)
 	}
 	listed := []Quota{}
-	for _, root := range slices.Sorted(maps.Keys(usages)) {
-		quota := Quota{Inode: root, Limit: limits[root], SnapshotBytes: int64(pinnedBytes[root])}
+	for _, root := range slices.Sorted(maps.Keys(totals)) {
+		quota := totals[root]
+		quota.SnapshotBytes = int64(pinnedBytes[root])
 		// The cluster deletes the limit of a removed directory in the background.
 		state, err := c.tree.Meta.GetState(ctx, ids.Inode(quota.Inode))
 		if errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.LinkCount == 0 {
@@ -111,11 +101,39 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 				return nil, treeclient.ConvertError(err)
 			}
 		}
-		quota.Usage = usages[quota.Inode]
 		listed = append(listed, quota)
 	}
 	slices.SortFunc(listed, func(a, b Quota) int { return cmp.Compare(a.Path, b.Path) })
 	return listed, nil
+}
+
+// sumProjects returns the limit, the usage and the history of each project that a shard knows.
+func (c *Client) sumProjects(ctx context.Context) (map[uint64]Quota, error) {
+	totals, historyBytes := make(map[uint64]Quota), make(map[uint64]int64)
+	for _, shard := range c.tree.Core.Control.GetMap().GetShards() {
+		response, err := leaderclient.Call(ctx, c.tree.Core.Control.GetRouter(), shard, namespacepb.GetUsage,
+			&namespacepb.GetUsageRequest{Group: uint32(shard), WithHistory: true})
+		if err != nil {
+			return nil, err
+		}
+		for root, byteCount := range response.HistoryBytes {
+			historyBytes[root] += byteCount
+		}
+		for _, stored := range response.Quotas {
+			total := totals[stored.Project]
+			total.Usage.Bytes += stored.GetChargedBytes()
+			total.Usage.Files += stored.LocalUsage.GetInodes()
+			if shard == project.GetRootShard(c.tree) {
+				total.Limit = QuotaAmount{Bytes: stored.Limit.GetBytes(), Files: stored.Limit.GetInodes()}
+			}
+			totals[stored.Project] = total
+		}
+	}
+	for root, total := range totals {
+		total.Inode, total.HistoryBytes = root, historyBytes[root]
+		totals[root] = total
+	}
+	return totals, nil
 }
 
 // findReachablePath returns the path of project, if the user can look it up. The project

@@ -98,12 +98,12 @@ func writeQuotas(output io.Writer, quotas []client.Quota) {
 	}
 	table := newTableWriter(output)
 	defer table.Flush()
-	fmt.Fprintln(table, "BYTES\tLIMIT\tFILES\tLIMIT\tSNAPSHOTS\tDIRECTORY")
+	fmt.Fprintln(table, "BYTES\tLIMIT\tFILES\tLIMIT\tHISTORY\tSNAPSHOTS\tDIRECTORY")
 	for _, quota := range quotas {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n",
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			formatBytes(quota.Usage.Bytes), formatLimit(quota.Limit.Bytes, formatBytes),
 			humanize.Comma(quota.Usage.Files), formatLimit(quota.Limit.Files, humanize.Comma),
-			formatBytes(quota.SnapshotBytes),
+			formatBytes(quota.HistoryBytes), formatBytes(quota.SnapshotBytes),
 			cmp.Or(formatPath(quota.Path), fmt.Sprintf("(inode %d)", quota.Inode)))
 	}
 }

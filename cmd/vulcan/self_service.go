@@ -29,6 +29,7 @@ type fileService interface {
 	Remove(ctx context.Context, path string) error
 	RemoveAll(ctx context.Context, path string) error
 	DiskUsage(ctx context.Context, path string) (client.Usage, error)
+	SummarizeUsage(ctx context.Context, path string) (*client.UsageSummary, error)
 	Seal(ctx context.Context, path string) (client.SealResult, error)
 	Unseal(ctx context.Context, path string) error
 	ListQuotas(ctx context.Context) ([]client.Quota, error)

@@ -98,6 +98,11 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations: { summary: The cluster holds no backup from the last two days. }
+      - alert: VulcanQuotaNearlyFull
+        expr: max by (job, project, resource) (vulcan_control_quota_used / vulcan_control_quota_limit) > 0.9
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "Project {{ $labels.project }} uses over 90% of its {{ $labels.resource }}." }
       - alert: VulcanMirrorLagging
         expr: max by (job) (vulcan_meta_mirror_lag_seconds) > 2 * 86400
         for: 1h

@@ -115,7 +115,7 @@ func TestRemoveAndRestoreCommands(t *testing.T) {
 func TestQuotaCommands(t *testing.T) {
 	f := newFixture(t)
 	f.requireCommand("quota", "set", f.root, "--bytes", "2GiB")
-	require.Regexp(t, `0 B +2.0 GiB +1 +none +0 B +`+f.root, f.requireCommand("quota", "list"))
+	require.Regexp(t, `0 B +2.0 GiB +1 +none +0 B +0 B +`+f.root, f.requireCommand("quota", "list"))
 	f.requireCommand("quota", "remove", f.root)
 	require.NotContains(t, f.requireCommand("quota", "list"), f.root)
 }

@@ -28,5 +28,5 @@ func TestScopedMountHasHistoryAndQuotas(t *testing.T) {
 	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 2001, Gid: 100}}
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	require.Regexp(t, "readsreadsBYTES.*\n.* 777 +0 B +"+project+"\n$", string(output))
+	require.Regexp(t, "readsreadsBYTES.*\n.* 777 +[0-9]+ B +0 B +"+project+"\n$", string(output))
 }

@@ -32,5 +32,5 @@ func TestSuspendedQuotaSetTakesNoInodeOfALaterProject(t *testing.T) {
 	if outer.Wait() != nil {
 		f.RequireCommand(arguments...)
 	}
-	require.Regexp(t, fmt.Sprintf(` %d +none +0 B +/outer/inner\n`, 1+depth), f.RequireCommand("quota", "list"))
+	require.Regexp(t, fmt.Sprintf(` %d +none +0 B +0 B +/outer/inner\n`, 1+depth), f.RequireCommand("quota", "list"))
 }

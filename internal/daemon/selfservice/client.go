@@ -54,6 +54,12 @@ func (Client) DiskUsage(ctx context.Context, path string) (client.Usage, error) 
 	return result.Usage, err
 }
 
+// SummarizeUsage is client.Client.SummarizeUsage.
+func (Client) SummarizeUsage(ctx context.Context, path string) (*client.UsageSummary, error) {
+	result, err := sendRequest(ctx, request{Operation: operationUsage}, path)
+	return result.UsageSummary, err
+}
+
 // ListQuotas returns the projects that the user can reach in the mount of the working
 // directory or, if that is outside any, in all accessible mounts.
 func (Client) ListQuotas(ctx context.Context) ([]client.Quota, error) {

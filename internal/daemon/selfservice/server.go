@@ -1,4 +1,4 @@
-// Package selfservice runs history, restore, clone, rm, du, quota list and the snapshot commands in the
+// Package selfservice runs history, restore, clone, rm, du, usage, quota list and the snapshot commands in the
 // daemon of a mount, for a local user who has no credentials.
 // Package mountcall is the transport.
 package selfservice
@@ -23,6 +23,7 @@ const (
 	operationRestore    = "restore"
 	operationClone      = "clone"
 	operationDiskUsage  = "du"
+	operationUsage      = "usage"
 	operationListQuotas = "quota list"
 )
 
@@ -57,6 +58,7 @@ type response struct {
 	Copy          client.CopyResult
 	Seal          client.SealResult
 	Usage         client.Usage
+	UsageSummary  *client.UsageSummary
 	Quotas        []client.Quota
 	ReportedPaths []string
 	Snapshot      client.Snapshot
@@ -159,6 +161,8 @@ func runRequest(ctx context.Context, call mountcall.Context, encodedRequest []by
 		err = cluster.Unseal(ctx, path)
 	case operationDiskUsage:
 		result.Usage, err = cluster.DiskUsage(ctx, path)
+	case operationUsage:
+		result.UsageSummary, err = cluster.SummarizeUsage(ctx, path)
 	case operationListQuotas:
 		result.Quotas, err = cluster.ListQuotas(ctx)
 	case operationCreateSnapshot:

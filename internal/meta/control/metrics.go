@@ -127,6 +127,8 @@ func (m *metrics) recordCycle(duration time.Duration, err error) {
 // Describe implements prometheus.Collector.
 func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- backlogGauge
+	descriptions <- projectUsedGauge
+	descriptions <- projectLimitGauge
 	for _, gauge := range statusGauges {
 		descriptions <- gauge.description
 	}
@@ -136,6 +138,7 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	if current := m.service.leader.Load(); current != nil {
 		samples <- current.measureReclaimBacklog()
+		current.collectProjectMetrics(samples)
 		status := current.buildStatus()
 		for _, gauge := range statusGauges {
 			samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue,

@@ -199,8 +199,18 @@ func (e *execution) setQuota(request *namespacepb.SetQuotaRequest) error {
 }
 
 // GetUsage implements the call of that name.
-func (r Reader) GetUsage(*namespacepb.GetUsageRequest) (*namespacepb.GetUsageResponse, error) {
+func (r Reader) GetUsage(request *namespacepb.GetUsageRequest) (*namespacepb.GetUsageResponse, error) {
 	response := &namespacepb.GetUsageResponse{Total: &namespacepb.Usage{}}
+	if request.GetWithHistory() {
+		histories, err := r.ListProjectHistories(nil)
+		if err != nil {
+			return nil, err
+		}
+		response.HistoryBytes = make(map[uint64]int64)
+		for _, history := range histories.Histories {
+			response.HistoryBytes[history.Project] = history.Bytes
+		}
+	}
 	return response, errors.Join(
 		scanRecords(r.database, r.makeKey(tableSlot).getPrefixRange(), func(_ key, slot *shardpb.SlotRecord) error {
 			response.Total.Bytes += slot.UsedBytes

@@ -17,6 +17,9 @@ type ProjectUsage struct {
 	stored []*namespacepb.Quota
 }
 
+// GetTotalAndLimit returns the usage on all shards, and the limit, which may be nil.
+func (p ProjectUsage) GetTotalAndLimit() (total, limit *namespacepb.Usage) { return p.total, p.limit }
+
 // RestrictUsage turns the figures of the cluster into those of the project.
 func (p ProjectUsage) RestrictUsage(usage *controlpb.Usage) {
 	if limit := p.limit.GetBytes(); limit > 0 {

@@ -1167,6 +1167,7 @@ type GetUsageRequest struct {
 	Project uint64 `protobuf:"varint,2,opt,name=project,proto3" json:"project,omitempty"`
 	// As in SetQuotaRequest.
 	IsRecovery    bool `protobuf:"varint,12,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	WithHistory   bool `protobuf:"varint,13,opt,name=with_history,json=withHistory,proto3" json:"with_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,8 +1223,17 @@ func (x *GetUsageRequest) GetIsRecovery() bool {
 	return false
 }
 
+func (x *GetUsageRequest) GetWithHistory() bool {
+	if x != nil {
+		return x.WithHistory
+	}
+	return false
+}
+
 type GetUsageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// With with_history, ProjectHistory.bytes by project.
+	HistoryBytes map[uint64]int64 `protobuf:"bytes,13,rep,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Of the whole shard.
 	Total *Usage `protobuf:"bytes,1,opt,name=total,proto3" json:"total,omitempty"`
 	// Every project with a limit or with usage on this shard.
@@ -1260,6 +1270,13 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
 	return file_namespacepb_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetUsageResponse) GetHistoryBytes() map[uint64]int64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return nil
 }
 
 func (x *GetUsageResponse) GetTotal() *Usage {
@@ -1365,15 +1382,20 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"\x0eproject_change\x18\a \x01(\v2\x1f.vulcan.namespace.ProjectChangeR\rprojectChange\x12\x1f\n" +
 	"\vis_recovery\x18\f \x01(\bR\n" +
 	"isRecovery\"\x12\n" +
-	"\x10SetQuotaResponse\"b\n" +
+	"\x10SetQuotaResponse\"\x85\x01\n" +
 	"\x0fGetUsageRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\x04R\aproject\x12\x1f\n" +
 	"\vis_recovery\x18\f \x01(\bR\n" +
-	"isRecovery\"r\n" +
-	"\x10GetUsageResponse\x12-\n" +
+	"isRecovery\x12!\n" +
+	"\fwith_history\x18\r \x01(\bR\vwithHistory\"\x8e\x02\n" +
+	"\x10GetUsageResponse\x12Y\n" +
+	"\rhistory_bytes\x18\r \x03(\v24.vulcan.namespace.GetUsageResponse.HistoryBytesEntryR\fhistoryBytes\x12-\n" +
 	"\x05total\x18\x01 \x01(\v2\x17.vulcan.namespace.UsageR\x05total\x12/\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x17.vulcan.namespace.QuotaR\x06quotasB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
+	"\x06quotas\x18\x02 \x03(\v2\x17.vulcan.namespace.QuotaR\x06quotas\x1a?\n" +
+	"\x11HistoryBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_admin_proto_rawDescOnce sync.Once
@@ -1387,7 +1409,7 @@ func file_namespacepb_admin_proto_rawDescGZIP() []byte {
 	return file_namespacepb_admin_proto_rawDescData
 }
 
-var file_namespacepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_namespacepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_namespacepb_admin_proto_goTypes = []any{
 	(*RaiseFormatRequest)(nil),   // 0: vulcan.namespace.RaiseFormatRequest
 	(*RaiseFormatResponse)(nil),  // 1: vulcan.namespace.RaiseFormatResponse
@@ -1408,35 +1430,37 @@ var file_namespacepb_admin_proto_goTypes = []any{
 	(*SetQuotaResponse)(nil),     // 16: vulcan.namespace.SetQuotaResponse
 	(*GetUsageRequest)(nil),      // 17: vulcan.namespace.GetUsageRequest
 	(*GetUsageResponse)(nil),     // 18: vulcan.namespace.GetUsageResponse
-	(*LeaderUptime)(nil),         // 19: vulcan.namespace.LeaderUptime
-	(*HistoryTrim)(nil),          // 20: vulcan.namespace.HistoryTrim
-	(*ProjectHistory)(nil),       // 21: vulcan.namespace.ProjectHistory
-	(*InodeState)(nil),           // 22: vulcan.namespace.InodeState
-	(*Entry)(nil),                // 23: vulcan.namespace.Entry
-	(*Usage)(nil),                // 24: vulcan.namespace.Usage
-	(*ProjectChange)(nil),        // 25: vulcan.namespace.ProjectChange
+	nil,                          // 19: vulcan.namespace.GetUsageResponse.HistoryBytesEntry
+	(*LeaderUptime)(nil),         // 20: vulcan.namespace.LeaderUptime
+	(*HistoryTrim)(nil),          // 21: vulcan.namespace.HistoryTrim
+	(*ProjectHistory)(nil),       // 22: vulcan.namespace.ProjectHistory
+	(*InodeState)(nil),           // 23: vulcan.namespace.InodeState
+	(*Entry)(nil),                // 24: vulcan.namespace.Entry
+	(*Usage)(nil),                // 25: vulcan.namespace.Usage
+	(*ProjectChange)(nil),        // 26: vulcan.namespace.ProjectChange
 }
 var file_namespacepb_admin_proto_depIdxs = []int32{
-	19, // 0: vulcan.namespace.ReclaimRequest.uptime:type_name -> vulcan.namespace.LeaderUptime
-	20, // 1: vulcan.namespace.ReclaimRequest.trim:type_name -> vulcan.namespace.HistoryTrim
-	21, // 2: vulcan.namespace.ReclaimResponse.history:type_name -> vulcan.namespace.ProjectHistory
-	22, // 3: vulcan.namespace.ScannedInode.state:type_name -> vulcan.namespace.InodeState
+	20, // 0: vulcan.namespace.ReclaimRequest.uptime:type_name -> vulcan.namespace.LeaderUptime
+	21, // 1: vulcan.namespace.ReclaimRequest.trim:type_name -> vulcan.namespace.HistoryTrim
+	22, // 2: vulcan.namespace.ReclaimResponse.history:type_name -> vulcan.namespace.ProjectHistory
+	23, // 3: vulcan.namespace.ScannedInode.state:type_name -> vulcan.namespace.InodeState
 	9,  // 4: vulcan.namespace.ScanInodesResponse.inodes:type_name -> vulcan.namespace.ScannedInode
-	23, // 5: vulcan.namespace.ScannedEntry.entry:type_name -> vulcan.namespace.Entry
+	24, // 5: vulcan.namespace.ScannedEntry.entry:type_name -> vulcan.namespace.Entry
 	12, // 6: vulcan.namespace.ScanEntriesResponse.entries:type_name -> vulcan.namespace.ScannedEntry
-	24, // 7: vulcan.namespace.Quota.limit:type_name -> vulcan.namespace.Usage
-	24, // 8: vulcan.namespace.Quota.remote_usage:type_name -> vulcan.namespace.Usage
-	24, // 9: vulcan.namespace.Quota.local_usage:type_name -> vulcan.namespace.Usage
-	24, // 10: vulcan.namespace.Quota.former_limit:type_name -> vulcan.namespace.Usage
+	25, // 7: vulcan.namespace.Quota.limit:type_name -> vulcan.namespace.Usage
+	25, // 8: vulcan.namespace.Quota.remote_usage:type_name -> vulcan.namespace.Usage
+	25, // 9: vulcan.namespace.Quota.local_usage:type_name -> vulcan.namespace.Usage
+	25, // 10: vulcan.namespace.Quota.former_limit:type_name -> vulcan.namespace.Usage
 	14, // 11: vulcan.namespace.SetQuotaRequest.quota:type_name -> vulcan.namespace.Quota
-	25, // 12: vulcan.namespace.SetQuotaRequest.project_change:type_name -> vulcan.namespace.ProjectChange
-	24, // 13: vulcan.namespace.GetUsageResponse.total:type_name -> vulcan.namespace.Usage
-	14, // 14: vulcan.namespace.GetUsageResponse.quotas:type_name -> vulcan.namespace.Quota
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	26, // 12: vulcan.namespace.SetQuotaRequest.project_change:type_name -> vulcan.namespace.ProjectChange
+	19, // 13: vulcan.namespace.GetUsageResponse.history_bytes:type_name -> vulcan.namespace.GetUsageResponse.HistoryBytesEntry
+	25, // 14: vulcan.namespace.GetUsageResponse.total:type_name -> vulcan.namespace.Usage
+	14, // 15: vulcan.namespace.GetUsageResponse.quotas:type_name -> vulcan.namespace.Quota
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_admin_proto_init() }
@@ -1453,7 +1477,7 @@ func file_namespacepb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_admin_proto_rawDesc), len(file_namespacepb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
