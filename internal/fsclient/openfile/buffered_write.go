@@ -98,6 +98,9 @@ func (v *View) repairPages(ctx context.Context) (firstErr error) {
 			cache.outdated = sliceedit.RemoveElement(slices.Clone(cache.outdated), repair.outdated)
 		})
 		firstErr = cmp.Or(firstErr, repair.waitForEviction(done))
+		f.mu.Lock()
+		repair.watch.LimitSize(namespacepb.MaxFileSize) // After repairTimeout, the watch outlives the write.
+		f.mu.Unlock()
 	}
 	return firstErr
 }
