@@ -1,6 +1,8 @@
 package fsclient
 
 import (
+	"context"
+
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
@@ -67,3 +69,6 @@ func (c *Client) CloseDiskCache() error {
 	}
 	return c.diskCache.Close()
 }
+
+// HasByteCap reports whether the reads and writes of the user of ctx may wait for longer than those of others.
+func (c *Client) HasByteCap(ctx context.Context) bool { return c.throttle.HasByteCap(ctx) }

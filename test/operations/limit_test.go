@@ -131,3 +131,23 @@ func TestLimitRefusesBadInput(t *testing.T) {
 	}
 	require.Contains(t, cluster.RequireCommand("limit", "set", "--client", "mount0", "--weight", "10"), "weight 10")
 }
+
+func TestByteCapDelaysNoOtherReaderOfTheSameFile(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a job of another user needs root")
+	}
+	cluster := testcluster.Start(t, testcluster.Options{MountCount: 2})
+	require.NoError(t, os.WriteFile(filepath.Join(cluster.Mounts[0], "reference"), make([]byte, 64<<20), 0o644))
+	cluster.RequireCommand("limit", "set", "--user", "2001", "--bytes", "256KiB")
+	directory, err := os.Open(cluster.Mounts[1])
+	require.NoError(t, err)
+	defer directory.Close()
+	job := exec.Command("cat", "/proc/self/fd/3/reference")
+	job.ExtraFiles = []*os.File{directory}
+	job.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 2001, Gid: 2001}}
+	require.NoError(t, job.Start())
+	defer func() { _, _ = job.Process.Kill(), job.Wait() }() // It may have finished.
+	waitUntilLimited(t, cluster, "user 2001")
+	// md5sum is the slower reader, so cat starts each read-ahead. At its cap that would take 256 s.
+	require.NoError(t, exec.Command("timeout", "40", "md5sum", filepath.Join(cluster.Mounts[1], "reference")).Run())
+}

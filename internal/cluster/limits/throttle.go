@@ -114,13 +114,18 @@ func (t *Throttle) WaitForBytes(ctx context.Context, byteCount int, isRead bool)
 }
 
 // HasCallCap reports whether the calls of the user of ctx may wait for longer than those of others.
-func (t *Throttle) HasCallCap(ctx context.Context) bool {
+func (t *Throttle) HasCallCap(ctx context.Context) bool { return t.hasUserCap(ctx, resourceCalls) }
+
+// HasByteCap is HasCallCap for reads and writes.
+func (t *Throttle) HasByteCap(ctx context.Context) bool { return t.hasUserCap(ctx, resourceBytes) }
+
+func (t *Throttle) hasUserCap(ctx context.Context, r resource) bool {
 	limits := t.options.GetLimits()
 	if len(limits) == 0 {
 		return false
 	}
 	user := t.options.GetUser(ctx)
-	return user != fairqueue.NoUser && findLimit(limits, subject{uid: user.GetUID()}).GetCallsPerSecond() > 0
+	return user != fairqueue.NoUser && r.getCap(findLimit(limits, subject{uid: user.GetUID()})) > 0
 }
 
 // listCappedSubjects returns none for background work, which keeps sessions and leases alive.

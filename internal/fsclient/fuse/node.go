@@ -20,8 +20,9 @@ type kernelNode struct {
 
 	// view is set for a regular file, and has the same id.
 	view *openfile.View
-	// pages and readCount, the number of READ requests in progress, need no lock.
+	// pages, users and readCount, the number of READ requests in progress, need no lock.
 	pages     pageRetention
+	users     pageUsers
 	readCount atomic.Int64
 	// mayHavePages is set by the first READ or buffered WRITE. Until then, each read causes a request.
 	mayHavePages atomic.Bool

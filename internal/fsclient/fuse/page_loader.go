@@ -81,9 +81,12 @@ func (l *pageLoader) isCaller(header *fuse.InHeader) bool {
 }
 
 // loadPagesAhead notes a READ of pages by the reader h, and queues a batch if it belongs to a long or shared scan.
-func (fs *fileSystem) loadPagesAhead(n *kernelNode, h *openfile.Handle, input *fuse.ReadIn) {
+func (fs *fileSystem) loadPagesAhead(ctx context.Context, n *kernelNode, h *openfile.Handle, input *fuse.ReadIn) {
 	size := h.GetSize()
 	if size < minRetainedBytes || fs.pageLoader.isCaller(&input.InHeader) || n.view.IsCoherent() {
+		return
+	}
+	if fs.client.HasByteCap(ctx) { // Other readers would wait for the locked pages of the batch.
 		return
 	}
 	if n.pages.scan.Load() == nil {
