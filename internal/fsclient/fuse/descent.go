@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // descent is a thread's latest series of LOOKUPs, each in the directory that the previous one has returned.
@@ -20,6 +21,8 @@ type descent struct {
 	isInspected bool
 	call        systemcall.Call
 	walks       []systemcall.Walk
+	// caller is nil, or has the groups that an earlier LOOKUP has read. They cannot change during a call.
+	caller *namespacepb.Caller
 }
 
 // inspectDescent starts a descent with the current call of thread.

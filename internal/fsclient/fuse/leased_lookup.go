@@ -6,6 +6,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -72,7 +73,13 @@ func (fs *fileSystem) lookUpLeasedDirectory(
 		fs.deferredErrors.get(deferredErrorKey{thread, at.parent.id}) != nil {
 		return false
 	}
-	state, isLeased := fs.readLeasedDirectory(header, at)
+	caller := fs.getGrouplessCaller(header)
+	if isContinued && current.caller != nil && current.caller.Uid == header.Uid && current.caller.Gid == header.Gid {
+		caller = current.caller
+	} else if canInspect && (!canSearch(caller, at.parent) || !canSearch(caller, directory)) {
+		caller = fs.getCaller(header)
+	}
+	state, isLeased := fs.readLeasedDirectory(caller, at)
 	if !isLeased || state.GetInode() != directory.inode.number {
 		return false
 	}
@@ -86,18 +93,25 @@ func (fs *fileSystem) lookUpLeasedDirectory(
 	}
 	tracked.unleasedRead, tracked.staleParent = nil, 0
 	tracked.recordFoundEntry(newFoundEntry(at, state), now)
+	if caller.GroupSource == uint32(posix.GroupsListed) {
+		current.caller = caller
+	}
 	tracked.descent = current.extendTo(directory, at.name, now)
 	fs.threads.set(thread, tracked)
 	fs.clearDeferredError(deferredErrorKey{thread, directory.id})
 	return true
 }
 
-// readLeasedDirectory returns the directory at a dentry key, if the caller can search both it and its parent.
-func (fs *fileSystem) readLeasedDirectory(header *fuse.InHeader, at dentryKey) (_ metaclient.State, isLeased bool) {
-	caller := fs.getGrouplessCaller(header)
+// readLeasedDirectory returns the directory at a dentry key, if it is leased and caller can search it and its parent.
+func (fs *fileSystem) readLeasedDirectory(caller *namespacepb.Caller, at dentryKey) (metaclient.State, bool) {
 	state, isLeased := fs.client.Meta.LookUpLeasedDirectory(caller, at.parent.inode.number, at.name)
 	return state, isLeased && state.Attributes.Seal == nil &&
 		caller.HasAccess(state.Attributes, namespacepb.AccessExecute)
+}
+
+// canSearch uses the attributes of directory that the mount has seen last.
+func canSearch(caller *namespacepb.Caller, directory *kernelNode) bool {
+	return caller.HasAccess(directory.loadAttributes(), namespacepb.AccessExecute)
 }
 
 // addLeasedReference is replyWithDirectory, unless that would wait or select another node than directory.

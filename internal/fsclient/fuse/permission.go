@@ -50,8 +50,7 @@ func (fs *fileSystem) getGrouplessCaller(header *fuse.InHeader) *namespacepb.Cal
 // getSearcher returns the cheapest credentials for a lookup in directory. If its permissions have changed, those
 // can give a false EACCES.
 func (fs *fileSystem) getSearcher(header *fuse.InHeader, directory *kernelNode) *namespacepb.Caller {
-	caller := fs.getGrouplessCaller(header)
-	if caller.HasAccess(directory.loadAttributes(), namespacepb.AccessExecute) {
+	if caller := fs.getGrouplessCaller(header); canSearch(caller, directory) {
 		return caller
 	}
 	return fs.getCaller(header)
