@@ -61,7 +61,7 @@ func (fs *fileSystem) isOrdinaryRequest(header *fuse.InHeader) bool {
 		fs.pause.Load() == nil && !fs.isStopping.Load() && !fs.options.TraceRequests
 }
 
-// lookUpLeasedDirectory is lookUpName for the known node of a dentry key. If it returns false, it has changed nothing.
+// lookUpLeasedDirectory is lookUpName for the known node of a dentry key. After false, lookUpName must follow.
 func (fs *fileSystem) lookUpLeasedDirectory(
 	header *fuse.InHeader, at dentryKey, directory *kernelNode, now time.Time, canInspect bool, out *fuse.EntryOut,
 ) bool {
@@ -105,8 +105,7 @@ func (fs *fileSystem) lookUpLeasedDirectory(
 // readLeasedDirectory returns the directory at a dentry key, if it is leased and caller can search it and its parent.
 func (fs *fileSystem) readLeasedDirectory(caller *namespacepb.Caller, at dentryKey) (metaclient.State, bool) {
 	state, isLeased := fs.client.Meta.LookUpLeasedDirectory(caller, at.parent.inode.number, at.name)
-	return state, isLeased && state.Attributes.Seal == nil &&
-		caller.HasAccess(state.Attributes, namespacepb.AccessExecute)
+	return state, isLeased && caller.HasAccess(state.Attributes, namespacepb.AccessExecute)
 }
 
 // canSearch uses the attributes of directory that the mount has seen last.
@@ -122,10 +121,13 @@ func (fs *fileSystem) addLeasedReference(
 		return false
 	}
 	defer directory.inode.mu.Unlock()
-	if directory.lookupCount == 0 || *directory.dentryKey.Load() != at || directory.sealed.Load() != nil {
+	if directory.lookupCount == 0 || *directory.dentryKey.Load() != at {
 		return false
 	}
-	directory.inode.file.Observe(state)
+	if directory.inode.file.Observe(state); directory.hasEndedSeal() {
+		return false
+	}
 	fs.fillEntry(directory, thread, out)
+	fs.markSealedRoot(directory, out)
 	return true
 }
