@@ -17,7 +17,7 @@ so compare only within a row.
 | Huge pages for the heap, two runs | 37.9 and 39.4 ms, 554 and 545 MB resident | 34.1 and 35.1 ms, 577 and 591 MB |
 | Release 0.5.0 against all changes, including those to other packages | 73 ms, 18.5 jobs/s, p99 2.7 s | 43 ms, 24.2 jobs/s, p99 2.2 s |
 
-The first row was not measured in parts. By the profile, about two thirds of its gain are the groups.
+The first row was not measured in parts. By the profile, about 60% of its gain comes from the groups.
 
 One caller's `stat` of a leased path with 7 components, in calls per second:
 
@@ -48,7 +48,7 @@ the entry from the mount point.
 | `FOPEN_NOFLUSH` for readers | Only FLUSH reports the close that ends `fcntl` locks, and a reader can lock after its open. At most 23 of 630 requests |
 | Fewer collections | The collector ran less than once per 100 jobs after the first change |
 
-A wrong guess was that `systemcall.Wait` often sleeps for a caller that is not asleep yet. Its sleeps did not appear in an execution trace.
+A wrong guess was that `systemcall.Wait` often sleeps for a caller that is not asleep yet. Its sleeps were under 1% of the system calls in an execution trace.
 
 ## What remains
 
