@@ -33,7 +33,7 @@ Unless marked as quiet, the figures are from a heavily loaded machine, with the 
 | Socket calls that do not enter the scheduler | CPU of all nodes per small save: -3, -1, -6% | A write of up to 16 chunks cannot be preempted |
 | Up to five segments of large blocks at once, while a batch reaches 300 MB/s | `BenchmarkPut`, 4 MiB, 32 writers, tmpfs, with the new hashing: direct 1.1 to 1.3 GB/s before, 1.9 to 3.1 after; cached 1.1 to 1.5, and 1.7 to 2.5 | Up to 46 MiB more buffers per fast disk |
 | No `stat` of the lock file before the check of free space | That check was 8% of a node's samples for small puts | |
-| The page loader serves one scan from 16 MiB on, in requests of 256 KiB | Quiet: one cold stream from 1.2 to 2.0 GB/s | Its pages count towards the mount's cgroup. Its requests had to get the scan's user, or they would escape `vulcan limit` |
+| The page loader serves one scan from 16 MiB on, in requests of 256 KiB | Quiet, one run with huge pages too: one cold stream from 1.2 to 2.0 GB/s | Its pages count towards the mount's cgroup. Its requests had to get the scan's user, or they would escape `vulcan limit`. A user with a cap on bytes gets no batches |
 | A read of up to 32 KiB at offset 0 fetches 128 KiB | 100 signatures of files of 5 MiB: 400 MiB before, 13 after | One more get for a file that is read in small calls. A first call of 128 KiB still fetches 4 MiB |
 
 ## What failed
@@ -44,6 +44,15 @@ Unless marked as quiet, the figures are from a heavily loaded machine, with the 
 | `MADV_POPULATE_WRITE` on new buffers | No difference: the cost is the page, not the fault |
 | Paced garbage collection in storage nodes | No difference |
 | Socket buffers of 64 KiB or 1 MiB instead of 256 KiB | No difference |
+
+## Slow streams after a wave
+
+Streams with spill files and periodic `fdatasync` had been 2.5 times slower in two of three runs that followed a wave. The guess was that the wave's
+latencies make later puts look late, so that hedges misplace blocks. That is wrong: 16 such jobs after a wave caused at most 8 hedges and no repair.
+
+In a fresh virtual machine, three of six runs were 2 to 5 times slower in most phases, also before the wave and with 0.5.0. In those runs the virtual CPUs
+waited for the host for 460 to 1,500 s in total, against 20 to 80 s in the others. The probable cause is guest memory that the host has not backed yet:
+tmpfs takes new pages for three copies of each byte, and zeroing new pages is the largest item in a storage node's profile.
 
 ## `rsync --sparse`
 
