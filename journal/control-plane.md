@@ -53,3 +53,21 @@ keeps its leader, and the session expired within 24 s (`TestG4SessionExpiresWhil
 
 A longer minimum term would have to follow two configurable timeouts. The cost of keeping the leader is that one node may lead one group more
 than planned. Leaders that each fail within 30 s still postpone expiry, as G4 requires.
+
+## 10,000 sessions
+
+Generators of 2,000 idle Go clients each shared five busy cores with the cluster. A process could have 20,000 descriptors, so `connectionLimit` began at 10,000 connections.
+
+| Sessions | Leader's idle cores | Resident, MiB | Result |
+| --- | --- | --- | --- |
+| 2,000 | 0.16 | 249 | Healthy |
+| 8,000 | 0.41 | 754 | After a map change and `gc run`, 658 elections in 4 minutes, and no recovery. An earlier run never reached 10,000 |
+| 8,000, with the two changes below | 0.32 | 760 | No election |
+| 10,000, likewise | 0.37 | 964 | No election, and no expired session |
+
+Handshakes were a fifth of the leader's profile although no client started. The limit closed the only idle connections, which were those that had just
+connected, and their clients dialed again. It now spares them, and at most 64 key exchanges are runnable. The two were not measured apart, the machine's other load
+varied, and the later build has unrelated changes too. Each run was made once.
+
+The limit's scan of all connections had been a quarter of the leader's time in an earlier test. It now samples 128. An LRU list would need a lock at every call.
+Renewals and map deltas cost the leader about 40 µs per session and second, and 0.1 ms per session and version, so they were left as they are.

@@ -67,3 +67,37 @@ The wrong guess was that a read's latency limits the wave. It is mostly the wait
 Not built: a staged rename without its prediction. That call is 0.6 ms of the mutation's 6.5 ms in a wave. The client's hint has neither
 the source shard's generation nor the directory's mode and project. With one caller on each of 8 mounts a rename takes 4.5 ms, of which
 the mutation has 1.7 ms on the server, and a mutation within one shard 1.0 ms. So a faster transaction cannot raise `rename_across_directories` by more than a fifth.
+
+## Release 0.6.0: processors, batches and huge pages
+
+`vulcan bench wave --scale 0.1 --jobs 2000 --user nobody` with 8 mounts, on an otherwise idle virtual machine of 32 AMD EPYC cores, which the wave saturates. CPU time is that of the
+three metadata nodes per job, with their start and the set-up. The first wave on each fresh machine paid for untouched memory, and is omitted.
+
+The profile: system calls 30%, applying 21% (memtable searches 7%), the scheduler 16%, allocation and collection 14%, Raft rounds 10%, page faults 7%. `GetTerm` and `PollRecalls`
+were 0.3% together. In a client, the system calls are over two thirds of a small RPC.
+
+| Variant, by itself | CPU, ms | Context switches | Log appends | Mutation, ms | Kept |
+| --- | --- | --- | --- | --- | --- |
+| None | 34.0, 33.6 | 217 | 60 | 2.3 to 2.4 | |
+| `GOMAXPROCS` 3 instead of 10 | 28.8, 26.5 | 124 | 59 | 2.6 to 2.9 | Yes, adapted to the load |
+| Huge pages for the heap | 30.9 | 220 | 62 | 2.0 | Yes |
+| The same, with memtables of 16 MiB | 32.4 | 224 | 62 | 2.1 | No |
+| Proposals of all groups wait for the previous batch | 31.4, 31.3 | 213 | 42 | 2.6 to 2.7 | Yes, during a CPU shortage |
+| They wait for a timer of 1 ms | 31.1 | 214 | 38 | 2.7 | No: it would delay a lone caller |
+| Entries always go to a majority first | 33.1, 31.9 | 212 | 54 | 2.5 to 2.8 | With fewer processors, the existing threshold is reached |
+
+The three together, and two additions, on a second machine:
+
+| | CPU, ms | Thousand jobs/h, mid-run | Mutation, ms |
+| --- | --- | --- | --- |
+| tmpfs, without | 34.1, 33.7 | 696, 701 | 2.3, 2.2 |
+| With | 27.4, 25.7, 25.7 | 658, 709, 717 | 2.7, 2.4, 2.5 |
+| Followers also apply every eighth tick, and commit only the last write of each key | 25.4, 25.1 | 678, 749 | 2.4, 2.2 |
+| At least 2 processors, at 80% instead of 65% | 23.7 | 704 | 2.9 |
+| Disk, without; with | 36.3; 28.1 | 409; 445 | 13.5; 9.6 |
+
+Neither addition was kept: one gains 2%, and the other leaves one processor during a sync. The wave's rate did not change beyond its noise. In one run each, of which the one without was the
+machine's first, `bench metadata` had a lone create at 0.86 ms without and 0.76 ms with, and its part `mixed` at 117,000 and 137,000 calls a second.
+
+The aim was a third of the CPU time. No function is above 7%, and two thirds of the appends remain, because only a longer delay makes larger batches. On one disk the mean append takes under 2 ms,
+but most commits arrive during the long ones, behind block writes. Several appends in flight would break the rule that only the last record can be torn, and were not built.
