@@ -41,3 +41,21 @@ cycle's horizon. A horizon of 0 is exempt: backups scan with it, and such a cycl
 
 A second model tested a running cluster: renames and saves across shards beside kills of every metadata node and continuous GC, low space,
 and the access rules through the snapshot mount as three users. It found no fault in snapshots.
+
+## Speed
+
+All figures are three runs on an idle machine of 32 cores, with the cluster on tmpfs.
+
+A first snapshot of 1 million files took 2.12, 2.11 and 1.99 s, and a second one 1.58, 1.59 and 1.50 s. Back-to-back snapshots of that tree
+beside `bench wave --scale 0.4` captured about 400,000 files a second, and cost the wave a quarter of its rate:
+
+| Thousands of jobs per hour, mid-run | Before | During snapshots | After |
+| --- | --- | --- | --- |
+| No limit | 433, 618, 667 | 427, 473, 475 | 600, 659, 685 |
+
+The goal was 100,000 files a second at a cost under 10%. A fixed limit would slow idle clusters fourfold, so each shard now reports whether
+it serves other calls, and only the reads of such shards are limited, to 115,000 files a second.
+
+Copying 4 GiB took 1.39 to 1.55 s with `get`. A push took 0.93, 0.94 and 0.93 s to a directory, and 1.75, 1.71 and 1.75 s to MinIO. A restore
+took 6.55, 2.52 and 2.55 s from the directory, and 2.87, 3.03 and 3.00 s from MinIO, so half the rate of `get`. `mirror verify`, which reads,
+decrypts and hashes the same blocks, took 0.37 s; the rest of a restore is storing three copies.
