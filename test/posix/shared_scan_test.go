@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // sharedScan is a group of opens of one cold file, which take turns to read its next range.
@@ -83,4 +85,29 @@ func TestChildOfAMountDoesNotInheritTheDevice(t *testing.T) {
 		require.NotEqual(t, "/dev/fuse", target)
 		require.NotEqual(t, ".pid", filepath.Ext(target))
 	}
+}
+
+func TestWatchReportsOneOpenOfALongScan(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t))
+	content, root := strings.Repeat(makeRandomContent(4*mebibyte), 17), filepath.Dir(f.b)
+	for name, watchedPath := range map[string]string{"first": root, "second": filepath.Join(root, "second")} {
+		saveFile(t, filepath.Join(filepath.Dir(f.a), name), content)
+		watcher, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+		require.NoError(t, err)
+		defer unix.Close(watcher)
+		_, err = unix.InotifyAddWatch(watcher, watchedPath, unix.IN_OPEN|unix.IN_CLOSE_NOWRITE)
+		require.NoError(t, err)
+		requireSameBytes(t, content, loadFile(t, filepath.Join(root, name)))
+		events := make([]byte, 64*kibibyte)
+		length, err := unix.Read(watcher, events)
+		require.NoError(t, err)
+		var masks []uint32
+		for events = events[:length]; len(events) > 0; {
+			masks = append(masks, binary.NativeEndian.Uint32(events[4:]))
+			events = events[unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:]):]
+		}
+		require.Equal(t, []uint32{unix.IN_OPEN, unix.IN_CLOSE_NOWRITE}, masks, watchedPath)
+	}
+	require.Positive(t, f.readMetric(t, 1, "vulcan_mount_page_batches_total"))
 }

@@ -93,7 +93,7 @@ func (fs *fileSystem) loadPagesAhead(ctx context.Context, n *kernelNode, h *open
 		n.pages.scan.CompareAndSwap(nil, new(sharedScan))
 	}
 	offset, length := n.pages.scan.Load().recordRead(input.Fh, int64(input.Offset), int64(input.Size))
-	if length = min(length, size-offset); length > 0 {
+	if length = min(length, size-offset); length > 0 && !n.isWatched() { // A watch would report the child's open.
 		n.pages.scan.Load().userID.Store(input.Uid)
 		select {
 		case fs.pageLoader.queue <- queuedBatch{pageBatch{n.id, offset, length}, threadID(input.Pid)}:
@@ -145,7 +145,9 @@ func (l *pageLoader) waitForBatch(ctx context.Context, timeout <-chan time.Time)
 
 // runPageLoaderProcess runs one child for batch and its successors, until it is idle.
 func (fs *fileSystem) runPageLoaderProcess(ctx context.Context, batch pageBatch) error {
-	child := exec.CommandContext(ctx, "/proc/self/exe", filepath.Join(fs.getRootPath(), aliasPrefix))
+	// A watch on the root directory would get the events of an alias in it.
+	pathPrefix := filepath.Join(fs.getRootPath(), helperDirectoryName, aliasPrefix)
+	child := exec.CommandContext(ctx, "/proc/self/exe", pathPrefix)
 	child.Args[0] = pageLoaderProgram
 	input, err := child.StdinPipe()
 	if err != nil {
@@ -174,4 +176,10 @@ func (fs *fileSystem) openForPageLoader(ctx context.Context, n *kernelNode, out 
 	out.Fh, out.OpenFlags = fs.lastID.Add(1), fuse.FOPEN_KEEP_CACHE
 	fs.fileHandles.add(out.Fh, h)
 	return fuse.OK
+}
+
+func (n *kernelNode) isWatched() bool {
+	n.inode.mu.Lock()
+	defer n.inode.mu.Unlock()
+	return n.watch != nil
 }

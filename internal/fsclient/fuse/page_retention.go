@@ -86,7 +86,8 @@ func lookUpInChildProcess(path string) error {
 // the mount's must not use an alias, which bypasses the permissions of directories.
 func (fs *fileSystem) findAliasedNode(header *fuse.InHeader, name string) *kernelNode {
 	suffix, hasPrefix := strings.CutPrefix(name, aliasPrefix)
-	if !hasPrefix || header.NodeId != fuse.FUSE_ROOT_ID || int(header.Uid) != os.Geteuid() {
+	if !hasPrefix || header.NodeId != fuse.FUSE_ROOT_ID && !fs.pageLoader.isCaller(header) ||
+		int(header.Uid) != os.Geteuid() {
 		return nil
 	}
 	if name == helperDirectoryName {
