@@ -101,6 +101,12 @@ The same holds for every call that `canDeferError` excludes, and for a name that
 A mount that follows the scan needs a descriptor, or a `mount` call that has already looked up the path. So a renamed directory now also moves if
 it has an open file or directory below it, or if a call that keeps a reference has passed through it (`mayGetMounts`).
 
+At first it moved at every rename. With one open file, 40 renames a second and 4 threads in `stat`, 2 of 700 calls then gave `ESTALE`, because the kernel
+repeats a walk only once, and calls took up to 2 s. Dropping the dentry only in the repeated walk still gave `ESTALE`, and once `ENOMEM`. So a directory
+without mounts or working directories moves at most once a minute, after which 6,700 calls beside 2,150 renames gave no such error.
+A mount that is attached during a further rename in that minute can still be detached, and no proof covers that. The scans alone make those
+calls 10 to 40 times slower than in 0.5.0 on a machine with a busy process table.
+
 A scan could also miss a mount during a move: it compares paths, and the kernel changes them at an unknown time after the reply. That is the likely cause of
 the mount that vanished above. Now a move records whether it has mounts, and every scan that overlaps it counts them at both paths (`mayHideMounts`).
 

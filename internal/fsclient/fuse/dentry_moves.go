@@ -84,6 +84,16 @@ func (m *dentryMoves) findMove(former dentryKey) *dentryMove {
 	return m.byFormerKey.get(former)
 }
 
+// hasRecentMove reports whether a node of the directory number has moved within moveRetention.
+func (m *dentryMoves) hasRecentMove(number ids.Inode) bool {
+	for _, move := range m.byFormerKey.All {
+		if move.node.inode.number == number {
+			return true
+		}
+	}
+	return false
+}
+
 // mayAffectLookup reports whether a recent move may concern the LOOKUP requestID of a dentry key.
 func (m *dentryMoves) mayAffectLookup(at dentryKey, requestID uint64) bool {
 	for former, move := range m.byFormerKey.All {

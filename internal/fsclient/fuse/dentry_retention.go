@@ -77,7 +77,8 @@ func (fs *fileSystem) moveDisplacedDirectory(
 		case err != nil:
 			return fs.toStatus(err), true
 		case fs.hasMounts(at) || fs.hasWorkingDirectory(directory) ||
-			fs.mayGetMounts(directory) && canOutlastMove(systemcall.Wait(int(ctx.thread)), at.name):
+			!fs.moves.hasRecentMove(directory.inode.number) && fs.mayGetMounts(directory) &&
+				canOutlastMove(systemcall.Wait(int(ctx.thread)), at.name):
 			return fs.replyAfterMove(ctx, header, at, fs.startMove(directory, at), ctx.startTime, out)
 		}
 	}
