@@ -17,6 +17,22 @@ the leader 5 ms and made 32 lookups, although the prefetch of popular subtrees s
 
 One encoded subtree under one lease key, served by any replica, was not built. It needs a recall through followers, and a sealed tree already has that effect.
 
+## Measurements
+
+An idle 32-core machine; three metadata nodes with one core each, and Go clients with two jobs each on five cores. The runs alternated. The changes were not
+measured separately, and the later commit also has other work on the nodes' CPU time. In both, a subtree spreads after 32 directories, so the tree lies on most of the 12 shards.
+
+| 2,540 clients | 4b12a8fe | 98de335f |
+| --- | --- | --- |
+| Longest `stat`, s | 10.1, 10.1, 8.2 | 1.9, 3.2, 2.5 |
+| Lookups per client | 40, 35, 36 | 7, 6, 6 |
+| CPU per client of the node that leads the tree's top, ms | 5.2, 4.3, 4.2 | 1.3, 1.5, 1.4 |
+
+One of three runs misses the target of 3 s. With the same three cores and the clients on 29, one run of 5,000 clients took 10.4 s, and 10,000 did not finish within
+a further 45 s, their connection included. So the time grows faster than the number of clients. The likely reason is that a reply which takes over a second brings
+expired leases: on an overloaded machine, a client made 19 lookups instead of 9. What remains is a `GetInode` for each directory on another shard than its
+parent, 16 to 20 per client. The next steps are to send a shard's bursting directories together, and to grant long leases during a burst.
+
 ## Why lookups jumped from 8 to 58 per job
 
 A holder whose last three recalls each took over 15 ms plus four medians got no lease for 30 s on anything that had changed in the last minute. The

@@ -36,3 +36,21 @@ What the simulation and the first tests found:
 - A killed command left a mark on a partition whose directory another command had thawed (seed 242). `unseal` could not reach it.
 - The root could be renamed within its directory, but not to another one. Both are allowed now.
 - `ls -l` read the ACL of each directory from its shard: 107 calls for 100 directories.
+
+## Measurements
+
+An idle 32-core virtual machine, at 98de335f. Python 3.11 imports `asyncio`, `email`, `http.server` and six more packages from a compiled copy one level below the
+mount point. Each figure is the median of 11 imports, in ms.
+
+| tmpfs, before and after | Unsealed | Sealed | Sealed, through a bind mount of the tree |
+| --- | --- | --- | --- |
+| 98, 99 | 278 | 209 | 136 |
+| 94, 90 | 291 | 186 | 123 |
+| 84, 114 | 284 | 200 | 136 |
+
+By its path, the import takes twice as long as a local one, which misses the target of 1.5. The requests are at the design's minimum: 93 modules made 549 LOOKUPs, all
+of the root, and one OPEN, FLUSH and RELEASE each. The mount's handlers took about 20 ms of that, so most of the gap is the two wake-ups per request. The
+request loop stops polling for a caller that pauses for over 60 µs, as Python does. A longer poll was not tried. Without FLUSH, `close` would not end `fcntl` locks.
+
+One run of `bench wave --user nobody --scale 0.25 --jobs 1500`, on 4 mounts and 18 cores beside other benchmarks, gave 425,000 jobs an hour and a p99 of 1.05 s.
+With `--sealed`, directly afterwards, it gave 513,000 and 0.76 s. The five further runs timed out, so this is no stable figure.
