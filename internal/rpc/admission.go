@@ -69,10 +69,12 @@ func newAdmissionWindow(endpoint *Endpoint) *fairqueue.Window {
 		// rate by 13 to 28% (journal/overload.md).
 		MinCost: int64(4*runtime.GOMAXPROCS(0)) * workCosts[WorkMutation], MaxCost: 4096 * workCosts[WorkMutation],
 		SharedDelay: 500 * time.Microsecond, LoneDelay: 50 * time.Millisecond,
-		RiseInterval: 2 * time.Second, MaxWait: maxAdmissionWait, GetWeights: endpoint.Weights.Load,
+		RiseInterval: 2 * time.Second, MaxSharedGeneration: 250 * time.Millisecond,
+		MaxWait: maxAdmissionWait, GetWeights: endpoint.Weights.Load,
 	}
 	if endpoint.Identity.Role != pki.RoleMeta {
 		options.MinCost, options.MaxCost = 8<<20, 4<<30
+		options.MaxSharedGeneration = 4 * time.Second // The transfers of a slow link must count until they end.
 		options.SharedDelay, options.LoneDelay, options.RiseInterval = 10*time.Millisecond, time.Second, 0
 	}
 	return fairqueue.NewWindow(options)

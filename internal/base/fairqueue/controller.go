@@ -12,8 +12,6 @@ const (
 	restartInterval       = time.Second
 	maxRoundDuration      = 100 * time.Millisecond
 	maxGenerationDuration = 500 * time.Millisecond
-	// maxSharedGenerationDuration lets the transfers of a slow link count until they end.
-	maxSharedGenerationDuration = 4 * time.Second
 	// A client can delay the others of its user once it has heavyClientFactor times MinCost outstanding.
 	heavyClientFactor = 4
 	// medianStep is the factor by which a sample moves the estimate of a median.
@@ -102,7 +100,7 @@ func (c *controller) getAllowedLatency(standard time.Duration) time.Duration {
 func (c *controller) getGenerationDuration() time.Duration {
 	duration := max(4*c.getAllowedLatency(c.standardLatency), 2*adjustInterval)
 	if c.isShared {
-		return min(duration, maxSharedGenerationDuration)
+		return min(duration, c.options.MaxSharedGeneration)
 	}
 	return min(duration, maxGenerationDuration)
 }

@@ -30,7 +30,7 @@ const unitTime = 100 * time.Microsecond
 func startServer(t *testing.T, latency time.Duration, weights *Weights) *simulatedServer {
 	s := &simulatedServer{latency: latency, window: NewWindow(WindowOptions{
 		MinCost: 8, MaxCost: 4096, SharedDelay: time.Millisecond, LoneDelay: 50 * time.Millisecond, MaxWait: time.Hour,
-		GetWeights: func() *Weights { return weights },
+		MaxSharedGeneration: 250 * time.Millisecond, GetWeights: func() *Weights { return weights },
 	})}
 	s.ctx, s.stop = context.WithCancel(t.Context())
 	t.Cleanup(func() {
@@ -149,6 +149,26 @@ func TestBlockedCallsDelayOthersOnlyBriefly(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		require.Zero(t, s.window.GetStatistics().WaiterCount)
+	})
+}
+
+func TestOneSlowCallDoesNotLetBlockedOnesStopTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startServer(t, time.Millisecond, nil)
+		s.runCall(Flow{User: 2}, 1)
+		var slow Ticket
+		require.NoError(t, s.window.Acquire(s.ctx, &slow, Flow{User: 1}, 2))
+		time.Sleep(7 * time.Second)
+		s.window.Finish(&slow, 0)
+		s.runCall(Flow{User: 1}, 2)
+		time.Sleep(200 * time.Millisecond)
+		for range 1000 {
+			s.callers.Go(func() { _ = s.window.Acquire(s.ctx, new(Ticket), Flow{User: 1}, 1) })
+		}
+		synctest.Wait()
+		for range 5 {
+			require.Less(t, s.runCall(Flow{User: 2}, 1), time.Second)
+		}
 	})
 }
 

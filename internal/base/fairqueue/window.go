@@ -18,6 +18,8 @@ type WindowOptions struct {
 	// While flows share the window, a standard latency rises by at most 5% per RiseInterval. That is for a resource
 	// that also serves other windows, whose load would otherwise raise the standard, and so admit more load.
 	RiseInterval time.Duration
+	// MaxSharedGeneration bounds a generation while flows share the window, whatever latencies it has seen.
+	MaxSharedGeneration time.Duration
 	// MaxWait is the time after which a call of Submit starts with HasExpired set.
 	MaxWait time.Duration
 	// GetWeights may be nil.
