@@ -41,3 +41,5 @@ A project of 12 x 12 x 4 directories had all 576 leaves on one shard, because no
 A directory that spreads starts a new count, so the leaves usually stay with their parents: `TestLargeNarrowTreeSpreadsOverAllShards` requires that of
 nine in ten. An rmdir lowers the count, so a lock directory does not start to spread. The control leader already had each shard's request rate and
 inode count, and returns the overloaded shards with the metadata nodes' heartbeats.
+
+On a running cluster of 12 shards, `mkdir -p` of that project gave each shard between 14 and 100 leaves. Its rate under load was not measured again.

@@ -58,5 +58,6 @@ a large cluster marked half of the time. By arithmetic, 600 storage nodes then d
 | Incremental marks, or reference counts | A second way to delete a live block. Not built |
 | **Reclaim in every cycle, and mark when that has freed enough** | Chosen. A cycle could always be abandoned before its mark, so G1 to G6 need no new argument |
 
+On a cluster of 1.5 million empty files, one cycle in three then marked, at about 2.6 CPU seconds of the three metadata nodes. A deferred cycle did not show in their CPU time.
 At 30 PB and 32 GB/s, 0.1% is the garbage of 16 minutes. Counting items instead of bytes would leave one deleted file of 100 TB for hours.
 The sweep also finds missing copies and cold blocks, and repair reads the last marks, which explains the other conditions in `canDeferMark`.
