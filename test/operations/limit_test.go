@@ -151,3 +151,21 @@ func TestByteCapDelaysNoOtherReaderOfTheSameFile(t *testing.T) {
 	// md5sum is the slower reader, so cat starts each read-ahead. At its cap that would take 256 s.
 	require.NoError(t, exec.Command("timeout", "40", "md5sum", filepath.Join(cluster.Mounts[1], "reference")).Run())
 }
+
+func TestByteCapDelaysNoOtherAppenderOfTheSameFile(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a job of another user needs root")
+	}
+	cluster := testcluster.Start(t, testcluster.Options{MountCount: 1})
+	path := filepath.Join(cluster.Mounts[0], "log")
+	log, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+	require.NoError(t, err)
+	defer log.Close()
+	cluster.RequireCommand("limit", "set", "--user", "2001", "--bytes", "64KiB")
+	job := exec.Command("dd", "if=/dev/zero", "bs=1000000", "status=none") // Each call waits for over 15 s.
+	job.Stdout, job.SysProcAttr = log, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 2001, Gid: 2001}}
+	require.NoError(t, job.Start())
+	defer func() { _, _ = job.Process.Kill(), job.Wait() }()
+	waitUntilLimited(t, cluster, "user 2001")
+	require.NoError(t, exec.Command("timeout", "10", "sh", "-c", `echo line >> "$1"`, "sh", path).Run())
+}

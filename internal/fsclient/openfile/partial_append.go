@@ -89,6 +89,13 @@ func (w *workingCopy) isAppendingLocked(thread procfs.ThreadID) bool {
 	return w.partialAppend != nil && w.partialAppend.thread == thread
 }
 
+// IsWithinAppend reports whether a call that appends through the view of h has sent only some of its requests.
+func (h *Handle) IsWithinAppend() bool {
+	return evaluate(h.file, func() bool {
+		return h.copy != nil && h.copy.partialAppend != nil && h.copy.partialAppend.view == h.view
+	})
+}
+
 // continuesAppend reports whether c is a further request of a partial append. It ends any other partial append of the
 // same thread or view, neither of which can be in two calls.
 func (h *Handle) continuesAppend(c change) (isContinued bool) {
