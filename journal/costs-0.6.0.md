@@ -15,3 +15,20 @@ chmod 777 "${mounts%%,*}"
 vulcan bench wave --scale 0.5 --mounts "$mounts"
 setpriv --reuid 2001 --regid 2001 --clear-groups vulcan bench wave --scale 0.5 --mounts "$mounts"
 ```
+
+## After the speed work
+
+0.5.0 and be3ba904 ran alternately in the same way, three times each. CPU time is that of the whole machine, with the benchmark's own
+generation and verification of bytes. No job failed.
+
+| Jobs | Build | Thousand jobs per hour | Mid-run | p99, ms | CPU per job, ms |
+| --- | --- | --- | --- | --- | --- |
+| Another user's, 16 per mount | 0.5.0 | 490, 551, 544 | 521, 575, 585 | 913, 639, 635 | 221, 181, 180 |
+| | be3ba904 | 705, 633, 674 | 738, 661, 713 | 506, 553, 565 | 126, 135, 129 |
+| Another user's, 128 per mount | 0.5.0 | 459, 553, 518 | 777, 833, 916 | 6,652, 5,702, 6,128 | 238, 194, 196 |
+| | be3ba904 | 684, 608, 648 | 934, 877, 924 | 4,145, 4,719, 4,358 | 133, 145, 138 |
+| Root's, 16 per mount | 0.5.0 | 545, 745, 659 | 600, 797, 688 | 934, 582, 582 | 211, 139, 149 |
+| | be3ba904 | 744, 709, 706 | 770, 764, 733 | 489, 520, 532 | 121, 126, 127 |
+
+For other users the medians improve 1.24 times in rate, by 29% in CPU and by 13% in p99. The targets were twice, a half and a half. Root's
+median is within the range of 0.5.0. At 187 jobs a second and 129 ms each, the wave keeps 24 of the 32 cores busy.

@@ -99,7 +99,9 @@ groups:
         labels: { severity: warning }
         annotations: { summary: The cluster holds no backup from the last two days. }
       - alert: VulcanQuotaNearlyFull
-        expr: max by (job, project, resource) (vulcan_control_quota_used / vulcan_control_quota_limit) > 0.9
+        expr: >-
+          max by (job, project, resource) (vulcan_control_quota_used)
+          / max by (job, project, resource) (vulcan_control_quota_limit) > 0.9
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "Project {{ $labels.project }} uses over 90% of its {{ $labels.resource }}." }

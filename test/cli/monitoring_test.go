@@ -7,13 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 func TestTopNamesTheBusiestClientDirectoryAndBlock(t *testing.T) {
@@ -52,6 +56,12 @@ func TestDashboardAndAlertsUseExportedMetrics(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{MountCount: 1})
 	require.NoError(t, os.WriteFile(filepath.Join(cluster.Mounts[0], "file"), []byte("contents"), 0o644))
 	cluster.RequireCommand("gc", "run")
+	cluster.RequireCommand("quota", "set", "/", "--files", "1000")
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(cluster.Nodes, func(node localcluster.Node) bool {
+			return strings.Contains(testcluster.ScrapeMetrics(t, node), "vulcan_control_quota_limit")
+		})
+	}, time.Minute, 100*time.Millisecond, "the control leader has not learnt the quota")
 	metricName := regexp.MustCompile(`vulcan_[a-z_]+`)
 	isExported := make(map[string]bool)
 	for _, node := range cluster.Nodes {
