@@ -54,7 +54,10 @@ beside `bench wave --scale 0.4` captured about 400,000 files a second, and cost 
 | No limit | 433, 618, 667 | 427, 473, 475 | 600, 659, 685 |
 
 The goal was 100,000 files a second at a cost under 10%. A fixed limit would slow idle clusters fourfold, so each shard now reports whether
-it serves other calls, and only the reads of such shards are limited, to 115,000 files a second.
+it serves other calls, and only the reads of such shards are limited, to 115,000 files a second. An idle snapshot still takes 1.9 to 2.4 s, and
+one beside `bench wave --scale 0.6` 9.0 s. That wave ran at 586, 606 and 536 thousand jobs per hour, against 491, 693 and 705 in alternate
+runs without snapshots. The medians differ by 15%, so the goal is missed, although the ranges overlap and the host was contended in two runs.
+The exporter shared the cores with the whole cluster and the jobs. Running it on a machine of its own was not tried.
 
 Copying 4 GiB took 1.39 to 1.55 s with `get`. A push took 0.93, 0.94 and 0.93 s to a directory, and 1.75, 1.71 and 1.75 s to MinIO. A restore
 took 6.55, 2.52 and 2.55 s from the directory, and 2.87, 3.03 and 3.00 s from MinIO, so half the rate of `get`. `mirror verify`, which reads,
