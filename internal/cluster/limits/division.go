@@ -29,7 +29,9 @@ type Divider struct {
 
 type division struct {
 	reports map[uint64]report
-	time    time.Time
+	// time and limit are those of the last division.
+	time  time.Time
+	limit *controlpb.Limit
 	// A process gets its demand up to the level, and the surplus.
 	levels, surpluses [resourceCount]float64
 }
@@ -46,7 +48,7 @@ func getDemand(use *controlpb.CapUse) float64 {
 	return use.GetRate() * headroomFactor
 }
 
-// ShareLimits answers the report of a process.
+// ShareLimits answers the report of a process. Each share names the limit of which it is a part.
 func (d *Divider) ShareLimits(
 	limits []*controlpb.Limit, request *controlpb.ShareLimitsRequest,
 ) *controlpb.ShareLimitsResponse {
@@ -61,9 +63,11 @@ func (d *Divider) ShareLimits(
 			delete(d.divisions, s)
 			continue
 		}
+		share.Limit = limit
 		current := d.findDivisionLocked(s)
 		current.reports[request.Process] = report{use, now}
-		if len(current.reports) <= maxExactCount || now.Sub(current.time) >= divisionInterval {
+		if len(current.reports) <= maxExactCount || now.Sub(current.time) >= divisionInterval ||
+			!limit.EqualVT(current.limit) {
 			current.divideCaps(limit, now)
 		}
 		for r := range resourceCount {
@@ -93,7 +97,7 @@ func (d *division) removeOldReports(now time.Time) {
 
 func (d *division) divideCaps(limit *controlpb.Limit, now time.Time) {
 	d.removeOldReports(now)
-	d.time = now
+	d.time, d.limit = now, limit
 	for r := range resourceCount {
 		demands := make([]float64, 0, len(d.reports))
 		for _, current := range d.reports {

@@ -59,7 +59,10 @@ func (c *fakeCluster) startCaller(throttle *Throttle, uid uint32, pause time.Dur
 }
 
 func measureRates(counts ...*atomic.Int64) (rates []float64) {
-	time.Sleep(5 * time.Second)
+	// No call is due at a boundary of the measured interval, where its order with the measurement would be random.
+	const offset = 100 * time.Microsecond
+	time.Sleep(5*time.Second - offset)
+	defer time.Sleep(offset)
 	for _, count := range counts {
 		count.Store(0)
 	}

@@ -281,7 +281,7 @@ func (t *Throttle) applyShares(request *controlpb.ShareLimitsRequest, response *
 	for index, use := range request.Uses {
 		s := getSubject(use.Limit)
 		for r := range resourceCount {
-			share, total := r.getUse(response.Shares[index]).GetRate(), r.getCap(findLimit(t.options.GetLimits(), s))
+			share, total := r.getUse(response.Shares[index]).GetRate(), r.getCap(response.Shares[index].GetLimit())
 			if t.buckets[s] != nil && share > 0 && total > 0 {
 				b, _ := t.updateBucketLocked(s, r)
 				b.fraction = min(share/total, 1)
