@@ -1,22 +1,50 @@
-# Erasure coding
+# Erasure coding on storage nodes
 
-The code is Reed-Solomon 8+3. `go doc ./internal/storage/coding` states the invariants.
+## Problem
+
+Three copies of 3 PB take 9 PB. Most of those bytes are never written again and are rarely read.
+
+## Decisions
+
+- **Each block is coded alone, as 8+3.** A stripe across blocks would code short blocks too, but needs a table of locations, and garbage
+  collection of parts of stripes.
+- **A fragment is a record like any other,** under a key that differs from the hash in the last byte. It keeps its mark and placement group,
+  so stamps, the sweep, the scrub, compaction and purges needed no new logic. The header has its index, because a rebuild reads only headers.
+- **The prefix has a fixed 4 KiB.** A range read then needs no header, and the index alone gives the coded bytes. It costs 8% on a block of
+  512 KiB, and nothing on one of 4 MiB, whose tree fills it.
+- **Stripes are repaired inside the passes of copy repair.** Clean versions, degraded counts, drains and the order by urgency then cover
+  them. Conversion has its own loop, because a pass of several days would delay the repair of a corrupt record.
+- **The setting is versioned like a placement.** Disabling needs copies to justify dropping fragments, which B5 forbids. A change of the
+  setting therefore makes older offers stale, and under one version only one of the two rules applies.
+- **The assembling node verifies what it serves.** It could leave that to the client, and save a hash. But only the node can choose
+  other fragments, and a client would try ten holders that all return the same wrong bytes.
+- **The whole tree is verified.** `VerifyRange` checks only the nodes above its range, so a fragment could have inherited a damaged tree.
+
+## What failed
+
+- The first version skipped fragments while the map had no setting, to save a lookup per miss. The restore of a backup from before the
+  conversion has such a map, and every coded block was then unreadable. The store now records whether it has ever had a fragment.
+- Any restart made every holder that is not one of the three owners compare all its groups, which for fragments is most of the cluster.
+- Twelve rules were removed one at a time to check the tests of the races. Two removals passed: copies that justify dropping a fragment,
+  and a surplus fragment whose replacement is not reread. Each has a test now.
 
 ## Measurements
 
-One run of `scripts/measure-erasure-coding --gigabytes 4 --wave-scale 0.1`, with 12 storage nodes on tmpfs and 633 files
-of 6.3 MB. The machine ran other work, so the rates need confirmation on a quiet one.
+`scripts/measure-erasure-coding --gigabytes 10 --wave-scale 0.3`, three runs on a quiet machine with 32 cores, 12 storage nodes on tmpfs and 4 mounts.
 
-Coded data took 1.421 raw bytes per byte; the target is at most 1.45.
+| MB/s | Copies | Coded | Coded, two nodes killed |
+| --- | --- | --- | --- |
+| 1 stream | 875, 871, 806 | 673, 674, 661 | 629, 671, 653 |
+| 16 streams | 4,105, 4,224, 4,262 | 2,928, 2,998, 2,845 | 2,973, 3,011, 2,869 |
+| 16 readers of 1 MiB regions | 1,565, 1,574, 1,571 | 1,058, 1,047, 1,023 | 741, 804, 780 |
+| 16 readers of 64 KiB regions | 365, 377, 369 | 313, 310, 335 | 312, 294, 299 |
 
-| Reads, MB/s | 1 stream | 16 streams | 16 of 1 MiB | 16 of 64 KiB |
-|---|---|---|---|---|
-| Replicas | 1,048 | 3,334 | 791 | 351 |
-| Replicas, two nodes down | 878 | 3,317 | 881 | 317 |
-| Coded | 793 | 2,163 | 696 | 245 |
-| Coded, two nodes down | 489 | 2,665 | 849 | 213 |
+| Seconds of the wave | Before | Meanwhile |
+| --- | --- | --- |
+| Conversion | 6.20, 5.21, 5.20 | 5.61, 5.42, 5.98 |
+| Rebuild of one node, from its start | 5.26, 5.05, 5.65 | 6.00, 5.59, 6.40 |
 
-With all nodes up, coded reads reached 65% to 88% of the rate of replicas; the target is 80%. No profile was taken.
-
-The wave took 2.82 and 2.25 s before the conversion, 2.83 s during it, 2.97 and 2.78 s after it, and 2.53 s during a
-rebuild. These differences are within the noise.
+Raw bytes per byte were 1.417. The target of 80% for healthy reads is missed for streams and 1 MiB regions. The cause is the second hop: on two
+cores, the storage nodes took 1.4 CPU seconds per GiB with copies and 3.6 with fragments, mostly in TLS and system calls, and the client 1.5
+with either. Reed-Solomon does not show, which is why two killed nodes cost streams nothing. Only a client that fetched the slices itself would
+remove that hop. That was not built, since clients were to stay unchanged. The rebuild's figure includes the restart of the node.
