@@ -11,8 +11,8 @@ import (
 const (
 	// previousReleaseCommit is release 0.5.0.
 	previousReleaseCommit = "3188654674f4"
-	// previousFormatCommit is the last build of format 5.
-	previousFormatCommit = "9d6cace89d0d"
+	// previousFormatCommit is the last build of format 6.
+	previousFormatCommit = "ebe0d7c04ccd"
 )
 
 // buildCommit builds the binary from this repository's history, which a shallow clone lacks.

@@ -15,10 +15,12 @@ const (
 	Format4 Format = 4
 	// Format5 is the format of the early builds of 0.6.0.
 	Format5 Format = 5
-	// Format6 is the format of release 0.6.0.
+	// Format6 is the format of the later development builds of 0.6.0.
 	Format6 Format = 6
+	// Format7 is the format of release 0.6.0.
+	Format7 Format = 7
 	// NewestFormat is the highest format that this build supports.
-	NewestFormat = Format6
+	NewestFormat = Format7
 )
 
 // DecodeFormat converts a protobuf field that is absent in Format1.
