@@ -21,7 +21,7 @@ linters:
       require-explanation: true
       require-specific: true
     depguard:
-      # The layers are those of the table in docs/architecture.md.
+      # The layers are those of the table in docs/internals/architecture.md.
       rules:
         base:
           files: ["**/internal/base/**", "!$test"]

@@ -178,7 +178,7 @@ The audit's recorders, `minority` and `random` ran again on 94ef78b, after the l
 ### A wrong check of `ENOSPC`
 
 `random --faults all --duration 240s --seed 633198764` on 6eef233 reported wrong data in three new files. The last write of each
-gave `ENOSPC`, and each kept the 4,198,304 bytes accepted before. [space.md](../docs/space.md) specifies that. The harness accepted the whole content or
+gave `ENOSPC`, and each kept the 4,198,304 bytes accepted before. [space.md](../docs/user/space.md) specifies that. The harness accepted the whole content or
 none, which was also too lax: it passed a file that held refused bytes, and a refused rewrite that took effect.
 
 Now a refused write must have no effect, a new file whose `close` succeeds must hold exactly the accepted bytes, and the
@@ -353,10 +353,10 @@ election timeouts and the paced search for a leader were checked only through th
 
 The random faults never showed violation 2 as a failure, only as calls of 25 to 30 s. After the fix, the slowest call under the
 same pauses took 12.6, 11.6 and 2.9 s in three runs. Logging each withdrawn key's remaining lease time would also cover leaders that
-fail one after another, but changes the log's format. It was not built, and `docs/guarantees.md` states the assumption.
+fail one after another, but changes the log's format. It was not built, and `docs/user/guarantees.md` states the assumption.
 
 The limit: `pwritev2` with `RWF_APPEND` on an open without `O_APPEND` undid another mount's append in 60 of 60 tries. The mount
-gets an ordinary write. `docs/posix.md` now says so.
+gets an ordinary write. `docs/user/posix.md` now says so.
 
 Within the promises, but slow ([shared-leases.md](shared-leases.md#successive-leaders) and [control-plane.md](control-plane.md#starved-timers) have the later changes):
 
@@ -505,7 +505,7 @@ two storage nodes and a metadata minority at once. Every failed call is recorded
 | b7f8096 | 9 of all kinds; 4 s client timeout | 96,933 | Pass |
 
 The shell habits and scenarios were repeated at b7f8096. Ten habits still differ from a local disk, and two scenarios fail
-their strict expectation. `docs/posix.md` states each, except that `chmod` of a removed and collected directory gives `ESTALE`.
+their strict expectation. `docs/user/posix.md` states each, except that `chmod` of a removed and collected directory gives `ESTALE`.
 
 On separate machines, at ed58fc9 and so before the fix of violation 9: 3 metadata, 6 storage and 3 client machines with 6
 mounts, GC every second, 40 s of load. One metadata node's clock was 1 h ahead and one client's 2 h behind. The faults were

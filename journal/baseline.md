@@ -58,7 +58,7 @@ synced and 249 (217 s) not. While that machine had been quiet, 0.2.0 ran waves a
 
 The baseline's writes were several times slower in rounds 1 and 3 than in round 2, so the ratios of the data phases overstate the gains.
 
-Commit e6fa8b7 ran the faults and hot spots; each median and range in [docs/performance.md](../docs/performance.md) is its three runs. The waits were
+Commit e6fa8b7 ran the faults and hot spots; each median and range in [docs/reference/performance.md](../docs/reference/performance.md) is its three runs. The waits were
 74, 227 and 70 s for the four fault scenarios, and 35, 18 and 8 s for the rest.
 
 ## Commit 7e8c0f5 and release 0.1.0
@@ -133,7 +133,7 @@ the 522 of the next section their medians are 91%, 103% and 107%. Waves with `mo
 This commit had [early reads](early-reads.md), which were removed before 7e8c0f5. Its namespace rates and their gains, above all for renames,
 are not those of the later code.
 
-Three rounds, on the machine and with the commands of [docs/performance.md](../docs/performance.md), all with the later commit's benchmark
+Three rounds, on the machine and with the commands of [docs/reference/performance.md](../docs/reference/performance.md), all with the later commit's benchmark
 binary. No job failed and no answer was wrong. A round had two halves of about 3 minutes, and the wait is known only per half:
 135, 17 and 357 s for the baseline with CephFS, and 13, 169 and 317 s for 6412386 with both MooseFS modes. **Four of the six halves were
 disturbed**, so each system has one undisturbed run: the second for the baseline and CephFS, and the first for the others.
@@ -176,12 +176,12 @@ disturbed**, so each system has one undisturbed run: the second for the baseline
 | `random_read_4k` | 34; 61; 53 | 80; 77; 49 | 1.45 | 37; 36; 14 | 51; 47; 46 | 53; 57; 51 |
 | `random_write_4k` | 105; 160; 136 | 179; 157; 103 | 1.15 | 55; 47; 28 | 66; 76; 72 | 69; 83; 67 |
 
-The units are those of docs/performance.md. The disturbed runs lower the medians, so the ratios overstate the gains.
+The units are those of docs/reference/performance.md. The disturbed runs lower the medians, so the ratios overstate the gains.
 
 ## Commit 96231db, the baseline and the peers
 
 The baseline was measured in turn with commit 96231db and the peers, on the machine and with the commands of
-[docs/performance.md](../docs/performance.md), all with the later commit's benchmark binary. No job failed.
+[docs/reference/performance.md](../docs/reference/performance.md), all with the later commit's benchmark binary. No job failed.
 
 | Wave | Thousand jobs per hour, runs 1 to 3 | p50, s | p99, s |
 | --- | --- | --- | --- |

@@ -18,7 +18,7 @@ driver would make all file systems look alike.
 ## First runs on the peers
 
 One run each of `vulcan bench wave`, 6 storage nodes and 8 mounts, on a 32-core machine shared with other work. No job
-failed. They show that the driver works on the peers; [docs/performance.md](../docs/performance.md) has the comparison.
+failed. They show that the driver works on the peers; [docs/reference/performance.md](../docs/reference/performance.md) has the comparison.
 
 | System | Thousand jobs per hour | p99, s | Load average at the start |
 | --- | --: | --: | --: |

@@ -1,7 +1,7 @@
 # Fault testing on real processes
 
 The harness (`internal/testing/faulttest`) was written from the required guarantees, independently of the product code and before the
-cluster first ran. [docs/guarantees.md](../docs/guarantees.md) lists the promises and the commands. All runs here shared
+cluster first ran. [docs/user/guarantees.md](../docs/user/guarantees.md) lists the promises and the commands. All runs here shared
 a 32-core machine with other work, at load averages of 100 to 300, unless they say otherwise.
 
 ## Decisions

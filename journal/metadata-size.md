@@ -46,6 +46,6 @@ growth was not profiled.
 The fall of the lookup rate has two possible causes that the run does not separate: the other load, and tables that no
 longer fit Pebble's block cache.
 
-The extrapolation in [docs/scale.md](../docs/scale.md) is linear from the slope between these two sizes, for three nodes
+The extrapolation in [docs/reference/scale.md](../docs/reference/scale.md) is linear from the slope between these two sizes, for three nodes
 that each hold everything. More metadata nodes divide each figure. The storage nodes held no blocks, so the GC figure
 excludes their download of marks and their sweep.

@@ -1,6 +1,6 @@
 # Scaling to 2,540 mounts
 
-The method and the current figures are in [docs/scale.md](../docs/scale.md). These are the bottlenecks in the order in which they appeared.
+The method and the current figures are in [docs/reference/scale.md](../docs/reference/scale.md). These are the bottlenecks in the order in which they appeared.
 
 ## Release 0.1.0
 

@@ -36,4 +36,4 @@ certificate. It would have ignored a non-critical extension, and renewed the cer
 
 Writing it in Apply would give a complete record on three disks, but would add the certificate's name to every log entry of
 every client, and repeat lines at each replay. The answering node writes it instead, which costs nothing while it is off. The
-price is the gaps that docs/audit.md lists. Lines have a directory's inode number, since a path costs one listing per ancestor.
+price is the gaps that docs/administrator/audit.md lists. Lines have a directory's inode number, since a path costs one listing per ancestor.

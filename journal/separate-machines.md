@@ -1,6 +1,6 @@
 # Release 0.4.0 on separate machines
 
-The methods are in [docs/performance.md](../docs/performance.md) and [docs/scale.md](../docs/scale.md). Rates are in thousand jobs per
+The methods are in [docs/reference/performance.md](../docs/reference/performance.md) and [docs/reference/scale.md](../docs/reference/scale.md). Rates are in thousand jobs per
 hour, with the mid-run rate in brackets. Each row ran on one set of machines.
 
 ## 3 + 6 + 8 machines

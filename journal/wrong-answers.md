@@ -72,7 +72,7 @@ One overloaded machine, two mounts, after most of the fixes:
 | --- | --- |
 | `fsx`, 90,000 operations in three runs | No error |
 | pjdfstest | The 15 known failures on FIFO modes, and 3 in `mknod/00.t` while a `vulcan restore /` was recreating its files. That file passed alone |
-| 53 shell, Python, git and SQLite habits against the local disk | 5 differ: three are in the last two rows above, and in two an unsaved writer meets a truncation or a reader, as `docs/posix.md` states |
+| 53 shell, Python, git and SQLite habits against the local disk | 5 differ: three are in the last two rows above, and in two an unsaved writer meets a truncation or a reader, as `docs/user/posix.md` states |
 | 26 odd names through `put`, `get`, `clone`, `rm`, `restore` and extended attributes | All intact. `--json` replaces invalid UTF-8 |
 | 26 variants of a configuration file | 14 accepted, and 12 invalid ones refused with their cause |
 | A 3 GiB disk under the whole cluster, filled | `close` gave `ENOSPC`, the earlier files were intact, and `gc run` recovered the space |

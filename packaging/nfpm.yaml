@@ -17,8 +17,7 @@ contents:
   - { src: packaging/monitoring/*, dst: /usr/share/vulcan/, file_info: *data }
   - { src: packaging/samba/*, dst: /usr/share/vulcan/, file_info: *data }
   - { src: "*.md", dst: /usr/share/doc/vulcan/, file_info: *data }
-  - { src: docs/*.md, dst: /usr/share/doc/vulcan/, file_info: *data }
-  - { src: docs/formats/*.md, dst: /usr/share/doc/vulcan/formats/, file_info: *data }
+  - { src: docs, dst: /usr/share/doc/vulcan/docs, type: tree }
   - { src: LICENSE, dst: /usr/share/doc/vulcan/copyright, file_info: *data }
   - src: ${COMPLETIONS}/bash
     dst: /usr/share/bash-completion/completions/vulcan
@@ -42,4 +41,3 @@ contents:
   - { dst: /etc/vulcan, type: dir }
   - { dst: /usr/share/vulcan, type: dir }
   - { dst: /usr/share/doc/vulcan, type: dir }
-  - { dst: /usr/share/doc/vulcan/formats, type: dir }

@@ -1,5 +1,5 @@
 // Vulcan-faulttest checks Vulcan's promises while nodes fail under load.
-// docs/fault-harness.md describes the scenarios and how to record on many machines.
+// docs/internals/fault-harness.md describes the scenarios and how to record on many machines.
 package main
 
 import (

@@ -50,7 +50,7 @@ func listSubcommands(parent *cobra.Command) []*cobra.Command {
 }
 
 func TestDocsNameEveryCommandAndFlag(t *testing.T) {
-	pages := readPage(t, "docs/cli.md") + readPage(t, "docs/benchmarks.md")
+	pages := readPage(t, "docs/reference/cli.md") + readPage(t, "docs/reference/benchmarks.md")
 	for _, command := range listSubcommands(newRootCommand(&globalOptions{})) {
 		names := []string{strings.TrimPrefix(command.CommandPath(), "vulcan ")}
 		for _, match := range flagUsagePattern.FindAllStringSubmatch(command.LocalFlags().FlagUsages(), -1) {
@@ -58,13 +58,13 @@ func TestDocsNameEveryCommandAndFlag(t *testing.T) {
 		}
 		for _, name := range names {
 			isDocumented := regexp.MustCompile("[` ]" + name + "[` ]").MatchString(pages)
-			assert.True(t, isDocumented, "docs/cli.md lacks %q of %q", name, command.CommandPath())
+			assert.True(t, isDocumented, "docs/reference/cli.md lacks %q of %q", name, command.CommandPath())
 		}
 	}
 }
 
 func TestDocsNameEveryConfigurationKey(t *testing.T) {
-	page := readPage(t, "docs/configuration.md")
+	page := readPage(t, "docs/reference/configuration.md")
 	var checkSection func(heading string, sectionType reflect.Type)
 	checkSection = func(heading string, sectionType reflect.Type) {
 		_, section, _ := strings.Cut(page, "\n## "+heading)
@@ -76,7 +76,7 @@ func TestDocsNameEveryConfigurationKey(t *testing.T) {
 				continue
 			}
 			isDocumented := strings.Contains(section, "`"+key+"`")
-			assert.True(t, isDocumented, "docs/configuration.md lacks the key %q under %s", key, heading)
+			assert.True(t, isDocumented, "docs/reference/configuration.md lacks the key %q under %s", key, heading)
 		}
 	}
 	checkSection("All roles", reflect.TypeFor[config.File]())
@@ -85,7 +85,7 @@ func TestDocsNameEveryConfigurationKey(t *testing.T) {
 func TestDocsLinksResolve(t *testing.T) {
 	paths := []string{"README.md", "CHANGELOG.md"}
 	readme := readPage(t, "README.md")
-	for _, pattern := range []string{"docs/*.md", "docs/*/*.md"} {
+	for _, pattern := range []string{"docs/*.md", "docs/*/*.md", "docs/*/*/*.md"} {
 		matches, err := filepath.Glob(filepath.Join(repositoryRoot, pattern))
 		require.NoError(t, err)
 		require.NotEmpty(t, matches)

@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations.md has a runbook for each alert.
+# Prometheus alert rules. docs/administrator/operations.md has a runbook for each alert.
 # Only the control leader exports the cluster-wide gauges. Without max, each election would restart an alert's "for".
 groups:
   - name: vulcan

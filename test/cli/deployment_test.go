@@ -20,7 +20,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
-// deployment follows docs/deployment.md, with one directory per machine.
+// deployment follows docs/administrator/deployment.md, with one directory per machine.
 type deployment struct {
 	t          *testing.T
 	executable string

@@ -1,4 +1,4 @@
-// Package contract tests the rules for open files of docs/guarantees.md on a real cluster. Each
+// Package contract tests the rules for open files of docs/user/guarantees.md on a real cluster. Each
 // case that needs neither a mapping nor a second process runs on both the mount and the Go API.
 package contract
 

@@ -17,7 +17,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
-// These cases check "Writers on several machines" in docs/guarantees.md.
+// These cases check "Writers on several machines" in docs/user/guarantees.md.
 
 var parallelWriterCases = []func(fixture){
 	testFillsMergeAcrossMachines,

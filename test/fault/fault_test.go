@@ -1,5 +1,5 @@
 // Package fault runs a short form of each fault scenario on real processes and mounts.
-// docs/fault-harness.md has the commands for long runs.
+// docs/internals/fault-harness.md has the commands for long runs.
 package fault
 
 import (

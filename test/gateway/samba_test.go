@@ -52,7 +52,8 @@ path = %[3]s
 %[4]s
 `
 
-// startCluster follows docs/gateway.md. It returns the project's path on the gateway's mount and on another mount.
+// startCluster follows docs/administrator/gateway.md.
+// It returns the project's path on the gateway's mount and on another mount.
 func startCluster(t testing.TB) (cluster *testcluster.Cluster, gatewayPath, readerPath string) {
 	cluster = testcluster.Start(t, testcluster.Options{StorageCount: 3, MountCount: 2})
 	gatewayPath, readerPath = cluster.Mounts[0]+projectPath, cluster.Mounts[1]+projectPath

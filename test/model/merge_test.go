@@ -12,7 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
-// This file models row 3 of docs/guarantees.md: the saves of one client's writers of disjoint ranges merge.
+// This file models row 3 of docs/user/guarantees.md: the saves of one client's writers of disjoint ranges merge.
 
 // edit is a write of [start, end), or a truncation to start. sequence orders the edits of a run.
 type edit struct{ start, end, sequence int }

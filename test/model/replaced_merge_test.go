@@ -11,7 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
-// Row 3 of docs/guarantees.md merges two saves only if no other client has saved between them.
+// Row 3 of docs/user/guarantees.md merges two saves only if no other client has saved between them.
 func TestSaveOfAnotherClientPreventsAMerge(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{StorageCount: 3})
 	local, remote := cluster.Connect(t), cluster.Connect(t)

@@ -15,7 +15,7 @@ import (
 )
 
 func TestSiteLossPage(t *testing.T) {
-	page, err := os.ReadFile("../../docs/site-loss.md")
+	page, err := os.ReadFile("../../docs/administrator/site-loss.md")
 	require.NoError(t, err)
 	scripts := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1)
 	require.Len(t, scripts, 4)

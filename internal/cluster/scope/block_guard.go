@@ -1,6 +1,6 @@
 // Package scope decides what the holder of a scoped certificate may do. Each guard lists the
 // requests that it allows, so a new method or mutation is refused until it gets a rule here.
-// docs/scopes.md states what a scope does not protect.
+// docs/administrator/scopes.md states what a scope does not protect.
 package scope
 
 import (

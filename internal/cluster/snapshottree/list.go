@@ -2,7 +2,7 @@
 //
 // A directory's entries, a file's extents and an inode's extended attributes are sorted lists. Each is
 // a tree of blocks whose boundaries depend on the hashes of its keys, so equal lists have equal blocks,
-// and one change rewrites few of them. docs/formats/snapshots.md specifies the format.
+// and one change rewrites few of them. docs/reference/formats/snapshots.md specifies the format.
 package snapshottree
 
 import (

@@ -1,5 +1,5 @@
 // Package config reads and writes the TOML file that configures a process.
-// docs/configuration.md describes the keys.
+// docs/reference/configuration.md describes the keys.
 package config
 
 import (

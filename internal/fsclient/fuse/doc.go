@@ -4,7 +4,7 @@
 //
 // In this package, as in the FUSE protocol, a node is a kernel inode (kernelNode), not a
 // member of the cluster. Words in capitals, such as LOOKUP, are FUSE requests. Labels such
-// as F3 and N2 name the guarantees in docs/guarantees.md.
+// as F3 and N2 name the guarantees in docs/user/guarantees.md.
 //
 // The kernel has one page cache and one file size per FUSE node id, so a regular
 // file has one node per openfile.View. They all report the same st_ino. Package

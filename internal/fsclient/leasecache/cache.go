@@ -1,4 +1,4 @@
-// Package leasecache is the client side of the lease protocol (N5 in docs/guarantees.md). Package lease, the
+// Package leasecache is the client side of the lease protocol (N5 in docs/user/guarantees.md). Package lease, the
 // leader side, states the protocol's invariants.
 //
 // The cache never returns a stale value, because:

@@ -1,4 +1,4 @@
-// Package lease is the shard leader's side of the lease protocol (N5 in docs/guarantees.md). A lease lets a
+// Package lease is the shard leader's side of the lease protocol (N5 in docs/user/guarantees.md). A lease lets a
 // client answer a lookup, a stat or a listing without a call. Package leasecache is the client side.
 //
 // A holder's leases on one shard share one expiry. Each of its reads and mutations extends

@@ -1,6 +1,6 @@
 // Package blockstore keeps one storage node's blocks and their GC stamps on a
 // local disk: append-only segment files, and a Pebble index that can be
-// rebuilt from them. docs/formats/blockstore.md specifies the files.
+// rebuilt from them. docs/reference/formats/blockstore.md specifies the files.
 //
 // Invariants:
 //   - A record enters the index only after the fsync that covers it succeeded,

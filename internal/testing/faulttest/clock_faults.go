@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxDriftPPM makes a fast clock run 2.94% faster than a slow one. docs/guarantees.md allows 3%.
+	// maxDriftPPM makes a fast clock run 2.94% faster than a slow one. docs/user/guarantees.md allows 3%.
 	maxDriftPPM = 14_500
 	// driftDuration exceeds the longest lease, so that whole leases are measured at the wrong rate.
 	driftDuration = 8 * time.Second

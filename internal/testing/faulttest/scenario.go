@@ -1,6 +1,6 @@
 // Package faulttest checks Vulcan's promises on real processes and mounts while nodes fail
 // under load. A scenario breaks a testbed in one way and returns an error if a promise
-// did not hold. docs/fault-harness.md describes the scenarios.
+// did not hold. docs/internals/fault-harness.md describes the scenarios.
 package faulttest
 
 import (

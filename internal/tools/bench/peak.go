@@ -27,7 +27,7 @@ const (
 	readBytesPerSecond          = 117e6
 
 	peakDuration = 10 * time.Second
-	// peakFileSize is close to the mean file size of docs/sizing.md.
+	// peakFileSize is close to the mean file size of docs/administrator/sizing.md.
 	peakFileSize = 8 * mebibyte
 	// popularFilesPerStorageNode sizes the set of files that metadata reads choose from.
 	popularFilesPerStorageNode = 100

@@ -1,4 +1,4 @@
-// Package treedigest computes one hash of a tree's names and bytes. docs/snapshots.md defines it.
+// Package treedigest computes one hash of a tree's names and bytes. docs/user/snapshots.md defines it.
 package treedigest
 
 import (

@@ -21,7 +21,7 @@ func (e refusedWriteError) Error() string {
 func (refusedWriteError) Unwrap() error { return unix.ENOSPC }
 
 // closeAfterRefusal closes a descriptor that got ENOSPC after it had written acceptedData, and records what
-// docs/space.md requires. A new file saves exactly acceptedData. A rewrite saves nothing, and its close must
+// docs/user/space.md requires. A new file saves exactly acceptedData. A rewrite saves nothing, and its close must
 // fail if that discards a change.
 func (w *worker) closeAfterRefusal(descriptor, openFlags int, acceptedData []byte) {
 	if openFlags&unix.O_EXCL != 0 {

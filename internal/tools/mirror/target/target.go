@@ -1,5 +1,5 @@
 // Package target stores encrypted blocks and records in a directory or an S3 bucket.
-// docs/formats/mirror.md has the format.
+// docs/reference/formats/mirror.md has the format.
 //
 // A put is atomic, and is durable when it returns. An absent object is fs.ErrNotExist.
 package target
