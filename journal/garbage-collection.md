@@ -61,3 +61,6 @@ a large cluster marked half of the time. By arithmetic, 600 storage nodes then d
 On a cluster of 1.5 million empty files, one cycle in three then marked, at about 2.6 CPU seconds of the three metadata nodes. A deferred cycle did not show in their CPU time.
 At 30 PB and 32 GB/s, 0.1% is the garbage of 16 minutes. Counting items instead of bytes would leave one deleted file of 100 TB for hours.
 The sweep also finds missing copies and cold blocks, and repair reads the last marks, which explains the other conditions in `canDeferMark`.
+
+The simulator's `deferred-marks` scenario defers half or four fifths of the cycles at random, since safety must not depend on that policy. It detects
+a deferred cycle that publishes its horizon with the previous marks.

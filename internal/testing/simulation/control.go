@@ -112,7 +112,10 @@ func (l *controlLeader) EndSessions(
 }
 
 func (l *controlLeader) runCycle() error {
-	cycle, err := gc.RunCycle(l.ctx, l, l, 0, nil)
+	cycle, err := gc.RunCycle(l.ctx, l, l, 0, l.deferMark)
+	if errors.Is(err, errMarkDeferred) {
+		return nil
+	}
 	if err == nil {
 		l.scenario.world.Counters["GC cycle"]++
 		l.scenario.world.Tracef("cycle %d has the horizon %d", cycle.Epoch, cycle.Horizon)

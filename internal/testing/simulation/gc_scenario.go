@@ -48,6 +48,9 @@ type gcScenario struct {
 	// snapshotVersions has the version in each published snapshot, by series.
 	snapshotVersions map[uint64]*namespacepb.Version
 
+	// deferralChance is the probability that a cycle ends before its mark.
+	deferralChance float64
+
 	isEnding, isCollectionOver bool
 }
 
@@ -65,9 +68,11 @@ func newGCScenario(w *world.World, shardCount int) *gcScenario {
 
 func runGCScenario(w *world.World) error { return runGCWithBug(w, noBug) }
 
-func runGCWithBug(w *world.World, bug injectedBug) error {
+func runGCWithBug(w *world.World, bug injectedBug) error { return runGC(w, bug, 0) }
+
+func runGC(w *world.World, bug injectedBug, deferralChance float64) error {
 	s := newGCScenario(w, 1+w.Random.IntN(2))
-	s.bug = bug
+	s.bug, s.deferralChance = bug, deferralChance
 	defer s.Close()
 	s.observeResult = s.recordResult
 	for index := range world.DrawElement(w, 8, 24, 64) {

@@ -44,6 +44,11 @@ func TestGCScenarioDetectsInjectedBugs(t *testing.T) {
 	})
 }
 
+func TestDeferredMarksScenarioDetectsInjectedBugs(t *testing.T) {
+	requireDetection(t, runDeferredMarksWithBug, `block \w+ of version \d+ of inode \d+ has \d copies`,
+		map[string]injectedBug{"new horizon with old marks": bugNewHorizonWithOldMarks})
+}
+
 // requireDetection requires, for each of bugs, a seed that fails with expectedPattern and passes without the bug.
 func requireDetection(
 	t *testing.T, run func(*world.World, injectedBug) error, expectedPattern string, bugs map[string]injectedBug,

@@ -42,6 +42,7 @@ const (
 	bugUnreportedClosedReader
 	bugPinAfterCut
 	bugPublicationWithoutFence
+	bugNewHorizonWithOldMarks
 )
 
 // leaseScenario runs the namespace workload and changes of inodes through lease caches, with

@@ -29,6 +29,7 @@ var Scenarios = []Scenario{
 	{"namespace", runNamespaceScenario},
 	{"split", runSplitScenario},
 	{"gc", runGCScenario},
+	{"deferred-marks", runDeferredMarksScenario},
 	{"leases", runLeaseScenario},
 	{"locks", runLockScenario},
 	{"readers", runReaderScenario},

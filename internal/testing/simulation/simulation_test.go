@@ -56,6 +56,10 @@ var (
 			"GC cycle", "commit", "fenced commit", "expired session", "file read", "hold", "storage crash",
 			"swept block", "snapshot", "fenced snapshot",
 		},
+		"deferred-marks": {
+			"GC cycle", "deferred mark", "deferred mark above the swept horizon", "commit", "hold", "swept block",
+			"snapshot",
+		},
 		"locks": {"checked lock", "lost lock", "expired session", "prepare, MODE_STAGE"},
 		"readers": {
 			"append with a reader", "report of a closed reader", "tentative mtime, kept=true",
