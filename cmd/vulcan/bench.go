@@ -39,7 +39,7 @@ Workloads:
   peak        open loop at production ratios (parts: metadata, write, read)
   single-caller  tar, du, ls, Python imports, git status and rm, one at a time
 
-With --config, hotfile, large-files and churn also report on Vulcan's storage nodes.
+With --config, hotfile, large-files, churn and peak also report on Vulcan's storage nodes.
 Several machines share a run if each gets the same options, --seed and
 --worker-count, and its own --worker-index.`,
 		Example: `  vulcan bench wave --mounts "$(vulcan cluster up --dir /var/tmp/vulcan | tail -n 1)"

@@ -38,6 +38,7 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 		ServedBytes:     node.metrics.getBytes.Load(),
 		Disks:           buildDiskReports(node.store),
 	}
+	report.DiskReadBytes, report.DiskWrittenBytes = getDiskTraffic()
 	disk := node.store.GetCondition()
 	report.DiskFault, report.DiskLatencyNanoseconds = disk.Fault, int64(disk.Latency)
 	report.LoadBytesPerSecond = disk.LoadBytesPerSecond

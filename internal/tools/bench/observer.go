@@ -31,7 +31,11 @@ type StorageObserver struct {
 type storageUsage struct {
 	servedBytes map[string]uint64 // by node name
 	usedBytes   uint64
+	disks       map[string]diskTraffic // by node name
 }
+
+// diskTraffic holds a storage node's counters of block device I/O.
+type diskTraffic struct{ readBytes, writtenBytes uint64 }
 
 func (r *runner) observesStorage() bool {
 	return r.options.Storage != nil && r.isCoordinator()
@@ -47,13 +51,14 @@ func (r *runner) getStorageUsage() (storageUsage, error) {
 }
 
 func (r *runner) readStorageUsage() (storageUsage, error) {
-	usage := storageUsage{servedBytes: map[string]uint64{}}
+	usage := storageUsage{servedBytes: map[string]uint64{}, disks: map[string]diskTraffic{}}
 	status, err := r.options.Storage.Control.GetStatus(r.ctx)
 	if err != nil {
 		return usage, fmt.Errorf("read the counters of the storage nodes: %w", err)
 	}
 	for _, node := range status.StorageNodes {
 		usage.servedBytes[node.Name] = node.Report.GetServedBytes()
+		usage.disks[node.Name] = diskTraffic{node.Report.GetDiskReadBytes(), node.Report.GetDiskWrittenBytes()}
 		usage.usedBytes += node.Report.GetUsedBytes()
 	}
 	return usage, nil
@@ -86,6 +91,19 @@ func (l *storageLoad) setFigures(report *Report, seconds, readBytes float64) {
 	report.setRatio("busiest_storage_node_over_mean", busiest*nodeCount, total)
 	report.setRatio("busiest_storage_node_second_over_mean", float64(l.peakBytes)*nodeCount*max(seconds, 1), total)
 	report.setRatio("storage_bytes_over_read_bytes", total, readBytes)
+}
+
+// setDiskFigures reports the disk traffic of a phase that lasted for seconds. It omits nodes that have restarted.
+func (l *storageLoad) setDiskFigures(report *Report, seconds float64) {
+	var readBytes, writtenBytes float64
+	for name, last := range l.last.disks {
+		if first := l.first.disks[name]; last.readBytes >= first.readBytes && last.writtenBytes >= first.writtenBytes {
+			readBytes += float64(last.readBytes - first.readBytes)
+			writtenBytes += float64(last.writtenBytes - first.writtenBytes)
+		}
+	}
+	report.setRatio("disk_read_megabytes_per_second", readBytes/1e6, seconds)
+	report.setRatio("disk_written_megabytes_per_second", writtenBytes/1e6, seconds)
 }
 
 // observeStorageLoad calls run, and samples the storage nodes until their counters include it.

@@ -18,3 +18,15 @@ func TestNodesThatTakeTurnsAreBalancedOnlyOverTheWholePhase(t *testing.T) {
 		"storage_bytes_over_read_bytes": 0.25,
 	}, report.Figures)
 }
+
+func TestDiskFiguresOmitRestartedNodes(t *testing.T) {
+	load := storageLoad{
+		first: storageUsage{disks: map[string]diskTraffic{"a": {1e6, 2e6}, "restarted": {9e6, 9e6}}},
+		last:  storageUsage{disks: map[string]diskTraffic{"a": {9e6, 6e6}, "restarted": {1e6, 1e6}, "new": {2e6, 0}}},
+	}
+	report := &Report{Figures: map[string]float64{}}
+	load.setDiskFigures(report, 2)
+	require.Equal(t, map[string]float64{
+		"disk_read_megabytes_per_second": 5, "disk_written_megabytes_per_second": 2,
+	}, report.Figures)
+}

@@ -141,13 +141,24 @@ func (p *peak) offerLoads() error {
 		{p.recorder.addPhase(partRead), p.readCount, peakFileSize,
 			func(c *client, index int) error { return c.verifyFiles(p.chooseDataFile(c, index/p.mountCount)) }},
 	}
+	var storage storageLoad
 	p.summarize = func(report *Report) {
+		var seconds float64
 		for _, l := range loads {
+			seconds = max(seconds, report.GetPhase(l.phase.name).Seconds)
 			offeredRate := float64(l.count) / p.duration.Seconds()
 			report.setRatio(l.phase.name+"_achieved_over_offered",
 				report.GetPhase(l.phase.name).RatePerSecond, offeredRate)
 		}
+		if p.observesStorage() {
+			storage.setDiskFigures(report, seconds)
+		}
 	}
+	storage, err := p.observeStorageLoad(func() error { return p.measureLoads(loads) })
+	return err
+}
+
+func (p *peak) measureLoads(loads []scheduledLoad) error {
 	return p.measure(func() error {
 		start := time.Now()
 		var all sync.WaitGroup

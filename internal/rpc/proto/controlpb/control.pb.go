@@ -803,6 +803,9 @@ type StorageReport struct {
 	HandoffBlockCount uint64 `protobuf:"varint,21,opt,name=handoff_block_count,json=handoffBlockCount,proto3" json:"handoff_block_count,omitempty"`
 	// The highest stamp of a block in the sweep of swept_epoch.
 	HighestStamp uint64 `protobuf:"varint,22,opt,name=highest_stamp,json=highestStamp,proto3" json:"highest_stamp,omitempty"`
+	// Bytes that the process has read from and written to block devices since it started, as the kernel counts them.
+	DiskReadBytes    uint64 `protobuf:"varint,23,opt,name=disk_read_bytes,json=diskReadBytes,proto3" json:"disk_read_bytes,omitempty"`
+	DiskWrittenBytes uint64 `protobuf:"varint,24,opt,name=disk_written_bytes,json=diskWrittenBytes,proto3" json:"disk_written_bytes,omitempty"`
 	// Absent until the node has counted, and while the map has no coding.
 	Coding        *CodingReport `protobuf:"bytes,40,opt,name=coding,proto3" json:"coding,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -989,6 +992,20 @@ func (x *StorageReport) GetHandoffBlockCount() uint64 {
 func (x *StorageReport) GetHighestStamp() uint64 {
 	if x != nil {
 		return x.HighestStamp
+	}
+	return 0
+}
+
+func (x *StorageReport) GetDiskReadBytes() uint64 {
+	if x != nil {
+		return x.DiskReadBytes
+	}
+	return 0
+}
+
+func (x *StorageReport) GetDiskWrittenBytes() uint64 {
+	if x != nil {
+		return x.DiskWrittenBytes
 	}
 	return 0
 }
@@ -2125,7 +2142,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0eis_disk_change\x18\x14 \x01(\bR\fisDiskChange\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xe2\a\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xb8\b\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -2154,7 +2171,9 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x17unavailable_block_count\x18\x13 \x01(\x04R\x15unavailableBlockCount\x120\n" +
 	"\x05disks\x18\x14 \x03(\v2\x1a.vulcan.control.DiskReportR\x05disks\x12.\n" +
 	"\x13handoff_block_count\x18\x15 \x01(\x04R\x11handoffBlockCount\x12#\n" +
-	"\rhighest_stamp\x18\x16 \x01(\x04R\fhighestStamp\x124\n" +
+	"\rhighest_stamp\x18\x16 \x01(\x04R\fhighestStamp\x12&\n" +
+	"\x0fdisk_read_bytes\x18\x17 \x01(\x04R\rdiskReadBytes\x12,\n" +
+	"\x12disk_written_bytes\x18\x18 \x01(\x04R\x10diskWrittenBytes\x124\n" +
 	"\x06coding\x18( \x01(\v2\x1c.vulcan.control.CodingReportR\x06coding\"\x97\x02\n" +
 	"\fCodingReport\x12%\n" +
 	"\x0efragment_count\x18\x01 \x01(\x04R\rfragmentCount\x12%\n" +

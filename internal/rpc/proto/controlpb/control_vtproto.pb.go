@@ -259,6 +259,8 @@ func (m *StorageReport) CloneVT() *StorageReport {
 	r.UnavailableBlockCount = m.UnavailableBlockCount
 	r.HandoffBlockCount = m.HandoffBlockCount
 	r.HighestStamp = m.HighestStamp
+	r.DiskReadBytes = m.DiskReadBytes
+	r.DiskWrittenBytes = m.DiskWrittenBytes
 	r.Coding = m.Coding.CloneVT()
 	if rhs := m.Transfers; rhs != nil {
 		tmpContainer := make([]*TransferReport, len(rhs))
@@ -998,6 +1000,12 @@ func (this *StorageReport) EqualVT(that *StorageReport) bool {
 		return false
 	}
 	if this.HighestStamp != that.HighestStamp {
+		return false
+	}
+	if this.DiskReadBytes != that.DiskReadBytes {
+		return false
+	}
+	if this.DiskWrittenBytes != that.DiskWrittenBytes {
 		return false
 	}
 	if !this.Coding.EqualVT(that.Coding) {
@@ -2187,6 +2195,20 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.DiskWrittenBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskWrittenBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.DiskReadBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReadBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.HighestStamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestStamp))
@@ -3609,6 +3631,12 @@ func (m *StorageReport) SizeVT() (n int) {
 	}
 	if m.HighestStamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestStamp))
+	}
+	if m.DiskReadBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskReadBytes))
+	}
+	if m.DiskWrittenBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskWrittenBytes))
 	}
 	if m.Coding != nil {
 		l = m.Coding.SizeVT()
@@ -6111,6 +6139,44 @@ func (m *StorageReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HighestStamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReadBytes", wireType)
+			}
+			m.DiskReadBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReadBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskWrittenBytes", wireType)
+			}
+			m.DiskWrittenBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskWrittenBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
