@@ -47,6 +47,8 @@ func ServeMount(ctx context.Context, core *fsclient.Client, mountPoint string) e
 			Name: "vulcan-snapshots", FsName: "vulcan-snapshots", AllowOther: true, EnableAcl: true,
 			DirectMountStrict: true, DirectMountFlags: syscall.MS_RDONLY | syscall.MS_NOSUID | syscall.MS_NODEV,
 			Options: []string{"default_permissions"}, MaxWrite: 1 << 20,
+			// Replies come from memory, and one of MaxWrite bytes exceeds the largest pipe.
+			DisableSplice: true,
 		},
 	})
 	if err != nil {
