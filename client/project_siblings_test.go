@@ -36,7 +36,7 @@ func TestQuotaAssignsFilesBelowNestedMoves(t *testing.T) {
 	})
 }
 
-// checkProjectsAfterRenames sets quotas on all projectPaths at once, while four goroutines
+// checkProjectsAfterRenames sets quotas on all projectPaths concurrently, while four goroutines
 // rename between the paths from choosePaths. Each inode must then be in its directory's project.
 func checkProjectsAfterRenames(t *testing.T, projectPaths []string, choosePaths func() (string, string)) {
 	ctx, root := t.Context(), fmt.Sprint("/siblings-", time.Now().UnixNano())

@@ -32,7 +32,7 @@ func (e exitError) Unwrap() error { return e.error }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	context.AfterFunc(ctx, stop) // A second signal ends the process immediately.
 	os.Exit(runCommandLine(ctx, os.Args[1:]))
 }
 

@@ -66,7 +66,7 @@ func (f retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		return f.openForWriting(create)
 	}
 	// A compaction that waited would keep its partial output, and so the space that a
-	// flush needs. It fails instead, and Pebble starts it again at once.
+	// flush needs. It fails instead, and Pebble starts it again immediately.
 	usage, err := f.GetDiskUsage(f.host.options.Directory)
 	if err == nil && usage.AvailBytes < uint64(f.host.options.LogRetentionBytes/2) {
 		ctxtime.Sleep(f.host.ctx, compactionRetryDelay)

@@ -22,7 +22,7 @@ type frameBatch struct {
 	frames []byte
 }
 
-// isBusy reports whether further frames are likely to follow at once.
+// isBusy reports whether further frames are likely to follow immediately.
 func (c *connection) isBusy() bool {
 	return c.callCount.Load() >= batchingCallCount
 }

@@ -12,7 +12,7 @@ const (
 	// evictionSampleSize makes the cost of a new connection independent of the number of connections.
 	evictionSampleSize = 128
 	// If most connections have a call in flight, as long polls cause, the idle ones are those that have just connected
-	// or been answered. Their clients would dial again at once, so they are closed only after minContendedIdleTime.
+	// or been answered. Their clients would dial again immediately, so they are closed only after minContendedIdleTime.
 	minContendedIdleTime = 10 * time.Second
 )
 

@@ -81,7 +81,7 @@ func hedgeLookups(ctx context.Context, lookUp func(context.Context, int) ([]stri
 	return first.ipAddresses, first.err
 }
 
-// newSkippingResolver returns a resolver for which the first nameservers fail at once.
+// newSkippingResolver returns a resolver for which the first nameservers fail immediately.
 func newSkippingResolver(skippedCount int, dial dialFunction) *net.Resolver {
 	var mutex sync.Mutex
 	var skipped []string

@@ -7,7 +7,7 @@ import (
 	"net"
 )
 
-// When thousands of clients connect at once, their key exchanges would all be runnable ahead of Raft and the calls of
+// When thousands of clients connect together, their key exchanges would all be runnable ahead of Raft and the calls of
 // established connections. The elections and timeouts would then cause further connections. So a handshake holds a slot
 // from the receipt of the client's first message until the reply. It never holds one while it waits for the network.
 const (

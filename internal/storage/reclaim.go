@@ -18,7 +18,7 @@ const (
 	sweepRetryDelay = 2 * time.Second
 	// idleCheckInterval is how often a postponed compaction looks for idle time.
 	idleCheckInterval = time.Second
-	// A thorough compaction leaves at most 1 byte of garbage per this many live bytes.
+	// A full compaction leaves at most 1 byte of garbage per this many live bytes.
 	liveBytesPerGarbageByte = 25
 	// Any compaction leaves at most 1 byte of garbage per this many available bytes.
 	availableBytesPerGarbageByte = 4
@@ -26,7 +26,7 @@ const (
 	liveBytesPerLastFreeByte = 10
 )
 
-// errBusy ends a thorough compaction that began while the node was idle.
+// errBusy ends a full compaction that began while the node was idle.
 var errBusy = errors.New("clients are using the node")
 
 // sweepReport describes the last complete sweep.
@@ -114,7 +114,7 @@ func (node *Node) scheduleCompaction() {
 	watch.Notify(node.compactionDue)
 }
 
-// runCompactions frees the space of deleted blocks: the cheap part at once, and
+// runCompactions frees the space of deleted blocks: the cheap part immediately, and
 // the rest when clients leave the node idle.
 func (node *Node) runCompactions(ctx context.Context) {
 	var isPostponed bool
@@ -140,7 +140,7 @@ func (node *Node) runCompactions(ctx context.Context) {
 	}
 }
 
-// compactForLoad compacts thoroughly for as long as the node is idle. Otherwise it
+// compactForLoad compacts fully for as long as the node is idle. Otherwise it
 // does only the cheap part, and reports that the rest is postponed.
 func (node *Node) compactForLoad(ctx context.Context) (isPostponed bool, err error) {
 	checkIdle := func(context.Context, int) error {
@@ -158,15 +158,17 @@ func (node *Node) compactForLoad(ctx context.Context) (isPostponed bool, err err
 }
 
 // compactStore compacts all disks in parallel.
-func (node *Node) compactStore(ctx context.Context, isThorough bool, pace func(context.Context, int) error) error {
+func (node *Node) compactStore(
+	ctx context.Context, isFullCompaction bool, pace func(context.Context, int) error,
+) error {
 	return node.store.ForEachDisk(ctx, func(ctx context.Context, store *blockstore.Store) error {
-		return compactDisk(ctx, store, isThorough, pace)
+		return compactDisk(ctx, store, isFullCompaction, pace)
 	})
 }
 
 // compactDisk tolerates less garbage as the disk fills, and none on a full one.
 func compactDisk(
-	ctx context.Context, store *blockstore.Store, isThorough bool, pace func(context.Context, int) error,
+	ctx context.Context, store *blockstore.Store, isFullCompaction bool, pace func(context.Context, int) error,
 ) error {
 	usage, err := store.GetUsage()
 	if err != nil {
@@ -177,7 +179,7 @@ func compactDisk(
 		// Throttling would turn a shortage of space into failed puts.
 		pace = func(context.Context, int) error { return nil }
 	}
-	if isThorough {
+	if isFullCompaction {
 		maxGarbageBytes = min(maxGarbageBytes, usage.LiveBytes/liveBytesPerGarbageByte)
 	}
 	return store.Compact(ctx, maxGarbageBytes, pace)

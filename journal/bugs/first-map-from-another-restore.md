@@ -8,4 +8,4 @@
 - **Fix:** The request for the first map carries the cluster id of the Raft directory. Nodes with another id refuse it.
 - **Rejected:** Binding by the membership file. It lies outside the data directory, which a restore replaces.
 - **Cost:** One request field. Nodes of release 0.4.0 ignore it.
-- **Test:** `TestMetadataNodeTakesNoMapFromARestoreDrill`, which failed in 5 of 5 runs without the fix.
+- **Test:** `TestMetadataNodeTakesNoMapFromATrialRestore`, which failed in 5 of 5 runs without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** Until the adoption, a drill has its own cluster id. Only incarnations of one id were compared, and otherwise the first answer won.
 - **Fix:** A process compares the storage nodes that are up whenever its addresses serve more than one bootstrap id.
 - **Cost:** A process that has seen no restore now waits, and logs why, if its addresses serve two working clusters.
-- **Test:** `TestUnfinishedRestoreDrillTakesNoStorageNode`.
+- **Test:** `TestUnfinishedTrialRestoreTakesNoStorageNode`.

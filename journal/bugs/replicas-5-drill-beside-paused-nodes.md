@@ -6,4 +6,4 @@
 - **Fix:** While at most half of its addresses answer, a storage node or mount does not bind to a cluster that has no storage node or an unfinished restore.
 - **Rejected:** Always requiring a majority. A cluster that was restored on fewer nodes would not start. A completed drill therefore remains part of [runbooks-4](runbooks-4-lost-metadata-returns.md).
 - **Cost:** The first storage node of a new cluster needs answers from most of its `meta_addresses`.
-- **Test:** `TestStorageNodeBesideAnUnfinishedDrillWaitsForPausedMetadataNodes`.
+- **Test:** `TestStorageNodeBesideAnUnfinishedTrialRestoreWaitsForPausedMetadataNodes`.

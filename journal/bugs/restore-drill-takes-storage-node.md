@@ -8,4 +8,4 @@
 - **Fix:** All processes compare, and bind to the result. The 1 s starts once their known incarnation, or a majority of the addresses, has answered.
 - **Limit:** A drill that is the only metadata to answer looks like a recovery ([runbooks-4](runbooks-4-lost-metadata-returns.md)).
 - **Cost:** While neither has answered, an unresponsive address delays a start by up to 10 s.
-- **Test:** `TestRestoreDrillTakesNoStorageNodeOfARestoredCluster`, which failed in 4 of 5 runs without the fix.
+- **Test:** `TestTrialRestoreTakesNoStorageNodeOfARestoredCluster`, which failed in 4 of 5 runs without the fix.

@@ -20,6 +20,6 @@
 - **Second fix:** `status` and `node list` fetched no map, so they ignored the record, and a command that reached two restores took the first answer.
   All commands and Go programs now compare them as a mount does. That costs a connection to each address, and 250 ms while one is unresponsive, or at most 2 s.
 - **Tests:** `TestLostMetadataNodeThatReturnsAfterARestoreIsNotUsed`, `TestLostMetadataNodeStopsBesideItsRestoredPeer`,
-  `TestCommandBesideARestoreDrillUsesTheWorkingCluster`.
+  `TestCommandBesideATrialRestoreUsesTheWorkingCluster`.
 - **Third fix:** [Storage nodes](../storage-nodes-as-witnesses.md) must confirm the metadata before it opens a session, which covers a process without a record
   (`TestStorageNodesRevealThatMetadataWasReplaced`, `TestMinorityOfStorageNodesRevealsThatMetadataWasReplaced`).

@@ -118,13 +118,13 @@ func TestDeletedHardLinkHasItsContentsAtTheDeletion(t *testing.T) {
 func TestCopyGivesGroupRightsToNoOtherGroup(t *testing.T) {
 	const cohortGID, usersGID = 2001, 100
 	f := newFixture(t)
-	ctx, steward := t.Context(), client.User{UID: 1001, GID: usersGID}
-	f.makeDirectoryAs(steward, "cohort", 0o770)
-	f.writeAs(steward, "cohort/calls", 0o644, "genotypes")
+	ctx, owner := t.Context(), client.User{UID: 1001, GID: usersGID}
+	f.makeDirectoryAs(owner, "cohort", 0o770)
+	f.writeAs(owner, "cohort/calls", 0o644, "genotypes")
 	require.NoError(t, f.Chown(ctx, f.getPath("cohort"), -1, cohortGID))
-	require.NoError(t, getError(f.WithUser(steward).Clone(ctx, f.getPath("cohort"), f.getPath("clone"))))
+	require.NoError(t, getError(f.WithUser(owner).Clone(ctx, f.getPath("cohort"), f.getPath("clone"))))
 	f.removePath("cohort")
-	require.NoError(t, f.restoreAs(steward, "cohort", "cohort", time.Time{}))
+	require.NoError(t, f.restoreAs(owner, "cohort", "cohort", time.Time{}))
 	for _, name := range []string{"cohort/calls", "clone/calls"} {
 		_, err := f.WithUser(client.User{UID: 1003, GID: usersGID}).ReadFile(ctx, f.getPath(name))
 		require.ErrorIs(t, err, fs.ErrPermission)

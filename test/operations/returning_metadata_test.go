@@ -146,7 +146,7 @@ func (f fixture) restartStorageNodesInTurn() {
 	f.waitUntil("all storage nodes are up", areAllUp)
 }
 
-func TestRestoreDrillAtAMemberAddressDoesNotStopTheCluster(t *testing.T) {
+func TestTrialRestoreAtAMemberAddressDoesNotStopTheCluster(t *testing.T) {
 	f := startFixture(t, 3)
 	backupPath, _ := f.createBackup()
 	writeFiles(t, f.Connect(t), "/data", 5)
@@ -161,7 +161,7 @@ func TestRestoreDrillAtAMemberAddressDoesNotStopTheCluster(t *testing.T) {
 	writeFiles(t, f.Connect(t), "/later", 5)
 	f.requireFiles("/data", 5)
 
-	// Without running storage nodes, nothing distinguishes a drill from a recovery.
+	// Without running storage nodes, nothing distinguishes a trial restore from a recovery.
 	require.NoError(t, f.KillNodes(storage))
 	f.waitUntil("the storage nodes are down", func() bool {
 		rows := f.listNodes()
@@ -176,7 +176,7 @@ func TestRestoreDrillAtAMemberAddressDoesNotStopTheCluster(t *testing.T) {
 	f.requireFiles("/later", 5)
 }
 
-func TestCommandBesideARestoreDrillUsesTheWorkingCluster(t *testing.T) {
+func TestCommandBesideATrialRestoreUsesTheWorkingCluster(t *testing.T) {
 	f := startFixture(t, 3)
 	backupPath, _ := f.createBackup()
 	writeFiles(t, f.Connect(t), "/data", 1)
@@ -196,7 +196,7 @@ func TestCommandBesideARestoreDrillUsesTheWorkingCluster(t *testing.T) {
 }
 
 // meta3 has no replica of the control group, so it gets its first map from another node.
-func TestMetadataNodeTakesNoMapFromARestoreDrill(t *testing.T) {
+func TestMetadataNodeTakesNoMapFromATrialRestore(t *testing.T) {
 	t.Parallel()
 	f := fixture{testcluster.Start(t, testcluster.Options{MetaCount: 4, StorageCount: 3, Configure: configureNode}), t}
 	backupPath, _ := f.createBackup()
@@ -211,7 +211,7 @@ func TestMetadataNodeTakesNoMapFromARestoreDrill(t *testing.T) {
 	f.waitUntil("meta3 is up", func() bool { return f.listNodes()["meta3"].Up })
 }
 
-func TestRestoreDrillTakesNoStorageNodeOfARestoredCluster(t *testing.T) {
+func TestTrialRestoreTakesNoStorageNodeOfARestoredCluster(t *testing.T) {
 	f := startFixture(t, 3)
 	nodes, storage := f.ListNodes(localcluster.RoleMeta), f.ListNodes(localcluster.RoleStorage)
 	backupPath, _ := f.createBackup()

@@ -58,9 +58,9 @@ func TestAuditRecordsNameASplitDirectory(t *testing.T) {
 		writer.Symlink(ctx, "target", "/archive/deleted"), writer.Chmod(ctx, "/archive", 0o755)))
 	files := f.Connect(t) // It does not know the layout yet.
 	require.NoError(t, files.Remove(ctx, "/archive/deleted"))
-	stranger := files.WithUser(client.User{UID: 54321, GID: 54321})
-	require.ErrorIs(t, stranger.Remove(ctx, "/archive/kept"), syscall.EACCES)
-	require.ErrorIs(t, stranger.Rename(ctx, "/archive/kept", "/archive/moved"), syscall.EACCES)
+	otherUser := files.WithUser(client.User{UID: 54321, GID: 54321})
+	require.ErrorIs(t, otherUser.Remove(ctx, "/archive/kept"), syscall.EACCES)
+	require.ErrorIs(t, otherUser.Rename(ctx, "/archive/kept", "/archive/moved"), syscall.EACCES)
 	info, err := files.Stat(ctx, "/archive")
 	require.NoError(t, err)
 	inode := info.Sys().(*client.Attributes).Inode

@@ -59,7 +59,7 @@ func testWriteGivesEDQUOTAndAcceptedBytesAreSaved(t *testing.T, f fixture) {
 	requireSameBytes(t, content, loadFile(t, b+"/file"))
 	require.ErrorIs(t, unix.Setxattr(a+"/file", "user.note", []byte("x"), 0), unix.EDQUOT)
 
-	// Quota that a deletion frees is available at once, on any shard.
+	// Quota that a deletion frees is available immediately, on any shard.
 	for index, previous := 0, a+"/file"; index < 4; index++ {
 		directory := fmt.Sprint(b, "/", index)
 		require.NoError(t, os.Remove(previous))

@@ -23,7 +23,7 @@ const (
 )
 
 // pathClient makes the metadata calls of a mount. It sends no link probes, because the clients of one
-// machine and certificate would all become witnesses, whose probes would dominate the load.
+// machine and certificate would all become full observers, whose probes would dominate the load.
 type pathClient struct {
 	*metaclient.Client
 	// disconnect closes the connections without returning the leases, as a crash does.

@@ -105,8 +105,8 @@ func (c *controller) getGenerationDuration() time.Duration {
 	return min(duration, maxGenerationDuration)
 }
 
-// hasSettledAtMinimum reports whether the backlog from a larger size has probably drained.
-func (c *controller) hasSettledAtMinimum(now time.Time) bool {
+// hasDrainedAtMinimum reports whether the backlog from a larger size has probably drained.
+func (c *controller) hasDrainedAtMinimum(now time.Time) bool {
 	return !c.minimumTime.IsZero() && now.Sub(c.minimumTime) >= c.getGenerationDuration()
 }
 

@@ -101,7 +101,7 @@ func (s *Semaphore) Release(cost int64) {
 	s.admitWaitersLocked()
 }
 
-// SetSize takes effect at once for further acquisitions. An Acquire of 0 then waits until the earlier ones fit.
+// SetSize takes effect immediately for further acquisitions. An Acquire of 0 then waits until the earlier ones fit.
 func (s *Semaphore) SetSize(size int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

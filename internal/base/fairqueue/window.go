@@ -67,7 +67,7 @@ func NewWindow(options WindowOptions) *Window {
 	return w
 }
 
-// Submit reports true if the call may start at once. Otherwise it calls starter later. Finish must follow the call.
+// Submit reports true if the call may start immediately. Otherwise it calls starter later. Finish must follow the call.
 func (w *Window) Submit(ticket *Ticket, flow Flow, cost int64, starter Starter) bool {
 	ticket.canExpire = true
 	return w.submitTicket(ticket, flow, cost, starter)
@@ -153,7 +153,7 @@ func (w *Window) countRunningLocked(ticket *Ticket, now time.Time) {
 	ticket.generation, ticket.startTime = w.generation, now
 	// Calls that no longer count may be a backlog too, unless the window cannot shrink further.
 	ticket.isUnloaded = runningCost < w.options.MinCost &&
-		(w.scheduler.root.outstandingCost <= w.options.MinCost || w.controller.hasSettledAtMinimum(now))
+		(w.scheduler.root.outstandingCost <= w.options.MinCost || w.controller.hasDrainedAtMinimum(now))
 }
 
 func (w *Window) admitWaitersLocked(now time.Time) {

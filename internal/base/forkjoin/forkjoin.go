@@ -13,7 +13,7 @@ type Pool struct {
 	permits chan struct{}
 }
 
-// NewPool returns a pool that runs up to parallelism tasks at once, counting
+// NewPool returns a pool that runs up to parallelism tasks concurrently, counting
 // the goroutine that starts the work.
 func NewPool(parallelism int) *Pool {
 	return &Pool{permits: make(chan struct{}, max(parallelism-1, 0))}

@@ -134,7 +134,7 @@ func (t *nodeTracker) isHung(id ids.NodeID, now time.Time) bool {
 }
 
 // recordRecovery notes an answer that was not late. Beyond failureThreshold it cancels only
-// one failure and allows the next trial at once, because some calls pass a lossy link in time.
+// one failure and allows the next trial immediately, because some calls pass a lossy link in time.
 func (t *nodeTracker) recordRecovery(id ids.NodeID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -271,7 +271,7 @@ func (c *Client) refreshReplicas(ctx context.Context) {
 	}
 }
 
-// fetchFirstMap asks all seeds at once. A tunnel to an unreachable leader needs a map, and the
+// fetchFirstMap asks all seeds concurrently. A tunnel to an unreachable leader needs a map, and the
 // router would ask that leader first.
 func (c *Client) fetchFirstMap(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)

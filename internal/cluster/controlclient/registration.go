@@ -91,7 +91,7 @@ func (r *Registration) NodeID() ids.NodeID { return r.nodeID }
 // channel that closes when a later one arrives.
 func (r *Registration) WatchCycle() (*controlpb.GCCycle, <-chan struct{}) { return r.cycle.Watch() }
 
-// SendReport makes the next heartbeat leave at once, for example after a sweep
+// SendReport makes the next heartbeat leave immediately, for example after a sweep
 // or a repair pass. It does not block.
 func (r *Registration) SendReport() {
 	if cancel := r.cancelPoll.Load(); cancel != nil {

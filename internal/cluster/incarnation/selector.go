@@ -1,5 +1,5 @@
 // Package incarnation selects the metadata to use when a process's addresses serve several restores or clusters.
-// A later restore may be a drill, so its time does not prove that it has replaced the metadata.
+// A later restore may be a trial restore, so its time does not prove that it has replaced the metadata.
 // The active incarnation is the one to which most storage nodes send heartbeats.
 package incarnation
 
@@ -44,7 +44,7 @@ func (s Selector) SelectHeader(ctx context.Context) (*controlpb.ClusterMap, erro
 	if err != nil || 2*answerCount > len(s.Addresses) || header.RestoredNs != 0 {
 		return header, err
 	}
-	// A drill whose restore has not begun looks like a new cluster.
+	// A trial restore whose restore has not begun looks like a new cluster.
 	if isUnfinishedRestore(header) || !s.hasStorageNodes(ctx, header) {
 		return nil, fmt.Errorf("only %d of meta_addresses %v answer, and their cluster has no storage node or an "+
 			"unfinished restore; start the other metadata nodes or remove their addresses: %w",
@@ -79,7 +79,7 @@ func (s Selector) probeAddresses(
 	defer endpoint.Close()
 	isSufficient := func(header *controlpb.ClusterMap) bool {
 		answerCount++
-		// A drill must not win because it answers faster than the metadata that the process has used.
+		// A trial restore must not win because it answers faster than the metadata that the process has used.
 		isKnown := header.RestoredNs == stored.RestoredNs && !isUnfinishedRestore(header)
 		return isKnown || 2*answerCount > len(s.Addresses)
 	}
@@ -107,7 +107,7 @@ func (s Selector) findActiveHeader(
 	if own := slices.DeleteFunc(slices.Clone(headers), isForeign); len(own) > 0 {
 		headers = own
 	}
-	// A drill has a cluster id of its own until its restore completes, but keeps its bootstrap id.
+	// A trial restore has a cluster id of its own until its restore completes, but keeps its bootstrap id.
 	if !slices.ContainsFunc(headers, func(header *controlpb.ClusterMap) bool {
 		return header.GetBootstrapID() != headers[0].GetBootstrapID()
 	}) {

@@ -56,7 +56,7 @@ type Throttle struct {
 type bucket struct {
 	// turn is held by the first waiting call.
 	turn *fairqueue.Semaphore
-	// fraction is the process's part of the cap, so that a new cap applies at once.
+	// fraction is the process's part of the cap, so that a new cap applies immediately.
 	fraction   float64
 	tokenCount float64
 	updateTime time.Time

@@ -46,8 +46,8 @@ type schedule struct {
 }
 
 var (
-	witnessSchedule    = schedule{time.Second, 250 * time.Millisecond, 2500 * time.Millisecond}
-	backgroundSchedule = schedule{8 * time.Second, 2 * time.Second, 10 * time.Second}
+	fullObserverSchedule = schedule{time.Second, 250 * time.Millisecond, 2500 * time.Millisecond}
+	backgroundSchedule   = schedule{8 * time.Second, 2 * time.Second, 10 * time.Second}
 )
 
 // target is a node to probe.

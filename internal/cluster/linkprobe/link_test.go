@@ -49,7 +49,7 @@ func TestOnlySustainedLossMakesALinkLossy(t *testing.T) {
 }
 
 func TestThrottledLinkStaysSuspectDespiteFastProbes(t *testing.T) {
-	l, start := &link{target: target{schedule: witnessSchedule}}, time.Now()
+	l, start := &link{target: target{schedule: fullObserverSchedule}}, time.Now()
 	recordProbe := func(elapsed, latency time.Duration) time.Duration {
 		return l.recordProbe(start.Add(elapsed), latency, nil, rpc.LinkStatistics{})
 	}

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	witnessReportInterval = 500 * time.Millisecond
+	fullObserverReportInterval = 500 * time.Millisecond
 	// Another client reports at backgroundReportInterval while a link looks bad, and
-	// otherwise at MaxReportInterval, to learn whether it has become a witness.
+	// otherwise at MaxReportInterval, to learn whether it has become a full observer.
 	backgroundReportInterval = 2 * time.Second
 	// MaxReportInterval is the longest time between two reports of a running client.
 	MaxReportInterval = 30 * time.Second
@@ -32,8 +32,8 @@ type observer struct {
 	client  *controlclient.Client
 	links   Runner[target, *link]
 	workers sync.WaitGroup
-	// isWitness is the latest answer to a report.
-	isWitness atomic.Bool
+	// isFullObserver is the latest answer to a report.
+	isFullObserver atomic.Bool
 }
 
 // RunOnMetadataNode probes all metadata nodes, this one included, until ctx ends.
@@ -44,21 +44,22 @@ func RunOnMetadataNode(
 	o := &observer{client: client}
 	defer o.links.Wait()
 	defer o.workers.Wait()
-	for ctxtime.Sleep(ctx, witnessReportInterval) {
+	for ctxtime.Sleep(ctx, fullObserverReportInterval) {
 		// Nodes of release 0.3.0 serve no probes.
 		current, request := client.GetMap(), newRequest()
 		if current != nil && current.Record().GetClusterVersion() >= version.Format2 && request.NodeId != 0 {
-			o.setTargets(ctx, o.listMetadataTargets(witnessSchedule))
+			o.setTargets(ctx, o.listMetadataTargets(fullObserverSchedule))
 			o.broadcastReport(ctx, o.addResults(request))
 		}
 	}
 }
 
-// RunOnClient probes until ctx ends. The few clients that are witnesses probe all metadata
+// RunOnClient probes until ctx ends. The few clients that are full observers probe all metadata
 // nodes. The others probe one, rarely, which reveals a fault of their own link. Each also
 // probes the storage nodes that listSuspects returns.
 //
-// A witness's probes take up to 1.6 Mbit/s. So while isLinkSaturated returns true, every client probes only one node.
+// A full observer's probes take up to 1.6 Mbit/s. So while isLinkSaturated returns true,
+// every client probes only one node.
 func RunOnClient(
 	ctx context.Context, client *controlclient.Client, hostName string,
 	listSuspects func() []ids.NodeID, isLinkSaturated func() bool,
@@ -67,25 +68,25 @@ func RunOnClient(
 	defer o.links.Wait()
 	defer o.workers.Wait()
 	var reportTime time.Time
-	targetIndex, interval, wasSuspect := rand.Int(), witnessReportInterval, false
+	targetIndex, interval, wasSuspect := rand.Int(), fullObserverReportInterval, false
 	for ctxtime.Sleep(ctx, interval) {
 		request := o.addResults(&controlpb.ReportLinksRequest{HostName: hostName})
-		isWitness := o.isWitness.Load()
-		if isWitness {
+		isFullObserver := o.isFullObserver.Load()
+		if isFullObserver {
 			o.broadcastReport(ctx, request)
 		} else if wasSuspect || isSuspect(request) || time.Since(reportTime) >= MaxReportInterval {
 			o.sendReportToLeader(ctx, request)
 			reportTime, wasSuspect = time.Now(), isSuspect(request)
 		}
-		targets := o.listMetadataTargets(witnessSchedule)
-		if !isWitness || isLinkSaturated() {
+		targets := o.listMetadataTargets(fullObserverSchedule)
+		if !isFullObserver || isLinkSaturated() {
 			targets = []target{o.chooseBackgroundTarget(targetIndex)}
 		}
 		if !isLinkSaturated() {
 			targets = append(targets, o.listStorageTargets(listSuspects())...)
 		}
-		if interval = backgroundReportInterval; o.isWitness.Load() {
-			interval = witnessReportInterval
+		if interval = backgroundReportInterval; o.isFullObserver.Load() {
+			interval = fullObserverReportInterval
 		}
 		o.setTargets(ctx, targets)
 	}
@@ -150,13 +151,13 @@ func (o *observer) addResults(request *controlpb.ReportLinksRequest) *controlpb.
 // broadcastReport sends request to each metadata node. It does not wait, so that a bad link delays no report
 // on another.
 func (o *observer) broadcastReport(ctx context.Context, request *controlpb.ReportLinksRequest) {
-	for _, node := range o.listMetadataTargets(witnessSchedule) {
+	for _, node := range o.listMetadataTargets(fullObserverSchedule) {
 		o.workers.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 			defer cancel()
 			response, err := controlpb.ReportLinks.Call(ctx, o.client.Endpoint().Pool, node.address, request)
-			if err == nil && !response.IsWitness {
-				o.isWitness.Store(false)
+			if err == nil && !response.IsFullObserver {
+				o.isFullObserver.Store(false)
 			}
 		})
 	}
@@ -166,9 +167,9 @@ func (o *observer) sendReportToLeader(ctx context.Context, request *controlpb.Re
 	callCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	response, err := controlclient.Call(callCtx, o.client, controlpb.ReportLinksToLeader, request)
-	o.isWitness.Store(err != nil || response.IsWitness)
+	o.isFullObserver.Store(err != nil || response.IsFullObserver)
 	if err != nil {
-		// The leader may be the faulty node. The others dismiss this client if they have enough witnesses.
+		// The leader may be the faulty node. The others dismiss this client if they have enough full observers.
 		o.broadcastReport(ctx, request)
 	}
 }

@@ -1,4 +1,4 @@
-// Package accesstime keeps atimes to within a day, as relatime does. A client shows its own reads at once, and
+// Package accesstime keeps atimes to within a day, as relatime does. A client shows its own reads immediately, and
 // reports them to the shards in background batches, so no read waits for a call.
 package accesstime
 

@@ -116,7 +116,7 @@ func (c *fakeCluster) ID() ids.SessionID {
 	return readUnderLock(c, func() ids.SessionID { return c.sessionID })
 }
 
-// WaitForReplacement returns at once, because expireSession also opens the next session.
+// WaitForReplacement returns immediately, because expireSession also opens the next session.
 func (c *fakeCluster) WaitForReplacement(context.Context, ids.SessionID) (ids.SessionID, error) {
 	return c.ID(), nil
 }

@@ -46,9 +46,9 @@ func (w *Writer) CopyRange(ctx context.Context, source Source, sourceOffset, off
 	return copied, nil
 }
 
-// isWorthSharing excludes small slices, each of which would cost a stamp and
+// meetsSharingThreshold excludes small slices, each of which would cost a stamp and
 // could keep a large block alive.
-func isWorthSharing(e extent) bool {
+func meetsSharingThreshold(e extent) bool {
 	return !e.isInMemory && (e.length >= block.GroupSize || e.length == int64(e.source.length))
 }
 
@@ -77,7 +77,7 @@ func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, s
 		}
 		switch {
 		case next.length == 0:
-		case isWorthSharing(next):
+		case meetsSharingThreshold(next):
 			next.offset, next.source = next.offset+shift, shared[next.source.hash]
 			if err = w.admitRange(ctx, next.offset, next.length, changePositional); err == nil {
 				err = w.insertExtent(next)
@@ -99,7 +99,7 @@ func (w *Writer) stampSharedBlocks(ctx context.Context, extents []extent) (map[b
 	shared := make(map[block.Hash]*blockSource)
 	var sources []*blockSource
 	for _, next := range extents {
-		if isWorthSharing(next) && shared[next.source.hash] == nil {
+		if meetsSharingThreshold(next) && shared[next.source.hash] == nil {
 			source := &blockSource{hash: next.source.hash, length: next.source.length, uploadStartTime: time.Now()}
 			shared[source.hash], sources = source, append(sources, source)
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
-// outageRetryDelay separates attempts that fail at once. Most last a whole timeout.
+// outageRetryDelay separates attempts that fail immediately. Most last a whole timeout.
 const outageRetryDelay = 50 * time.Millisecond
 
 // retryDuringOutage repeats an idempotent call for as long as the cluster is

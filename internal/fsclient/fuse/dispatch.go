@@ -39,7 +39,7 @@ type dispatcher struct {
 	readAhead      *readAheadLimiter
 	// activeReads has the ids of the READ requests in progress, which protocol may not know.
 	activeReads table[uint64, bool]
-	// servingMu is read-locked by each request in progress, and locked for good by drainRequests.
+	// servingMu is read-locked by each request in progress, and locked permanently by drainRequests.
 	servingMu sync.RWMutex
 	// wasRemountedWritable is set once a remount has ended Options.ReadOnly.
 	wasRemountedWritable atomic.Bool

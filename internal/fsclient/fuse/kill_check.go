@@ -31,7 +31,7 @@ func (s *killCheckScheduler) recordInterrupt(requestID uint64) {
 	}
 }
 
-// runChecks calls checkKill at once, and then repeatedly until it returns true or isFinished is set.
+// runChecks calls checkKill immediately, and then repeatedly until it returns true or isFinished is set.
 func (s *killCheckScheduler) runChecks(requestID uint64, isFinished *atomic.Bool, checkKill func() bool) {
 	s.blockedCount.Add(1)
 	defer s.blockedCount.Add(-1)

@@ -72,7 +72,7 @@ type Client struct {
 	prefetches    errgroup.Group
 	partitions    *partition.Router
 
-	// The leaders of busyShards are overloaded. Those of confirmingShards confirm many reads at once.
+	// The leaders of busyShards are overloaded. Those of confirmingShards confirm many reads concurrently.
 	busyShards, confirmingShards hintedShards
 
 	waitsForOutage func() bool

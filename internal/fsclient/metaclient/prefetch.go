@@ -36,7 +36,7 @@ func (c *Client) prefetchDirectory(directory ids.Inode) {
 	})
 }
 
-// PrefetchState passes the state of inode to useState: at once if it is leased, and otherwise later or never.
+// PrefetchState passes the state of inode to useState: immediately if it is leased, and otherwise later or never.
 func (c *Client) PrefetchState(inode ids.Inode, useState func(State)) {
 	if state, isLeased := c.GetLeasedState(inode); isLeased {
 		useState(state)

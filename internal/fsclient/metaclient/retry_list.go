@@ -10,7 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 )
 
-// backgroundRetryInterval separates the attempts of a call, which fails at once if the connection pool is closed.
+// backgroundRetryInterval separates the attempts of a call, which fails immediately if the connection pool is closed.
 const backgroundRetryInterval = 100 * time.Millisecond
 
 // retryList repeats calls in the background, and lets later calls wait for those

@@ -50,7 +50,7 @@ func (h *Handle) registerPostgresServer(ctx context.Context) error {
 		releaseLock()
 		return err
 	}
-	// The server closes h at once, so server stands for it in the record that fences the holder of a lost lock.
+	// The server closes h immediately, so server stands for it in the record that fences the holder of a lost lock.
 	server, postmaster := &Handle{file: f, opener: process}, procfs.ReadServer(process)
 	server.hasRequestedLock.Store(true)
 	err = t.lockHolders.addLock(server, LockRequest{Lock: lock, Thread: process}, result.Session)

@@ -46,7 +46,7 @@ func (s *Service) receiveLinkReport(
 			key.ClientName += fmt.Sprintf(" on %.64q", request.HostName)
 		}
 	}
-	return &controlpb.ReportLinksResponse{IsWitness: s.links.RecordReport(key, request)}, nil
+	return &controlpb.ReportLinksResponse{IsFullObserver: s.links.RecordReport(key, request)}, nil
 }
 
 // ProbeLinks probes the metadata nodes, and reports the results to them, until ctx ends.

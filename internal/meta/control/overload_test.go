@@ -18,7 +18,7 @@ const fullMetadataCount, fullStorageCount = 30, 600
 
 func newFullSizeLinkFixture() *linkFixture {
 	f := newLinkFixture(fullMetadataCount)
-	f.clientCount = nodehealth.WitnessCount
+	f.clientCount = nodehealth.FullObserverCount
 	return f
 }
 

@@ -8,7 +8,7 @@ import (
 
 // A mark reads every inode and a sweep every block, however little garbage there is.
 const (
-	// Both are due at once when 1/garbageDivisor of the stored bytes is known to be garbage.
+	// Both are due immediately when 1/garbageDivisor of the stored bytes is known to be garbage.
 	garbageDivisor = 1000
 	// Otherwise each inode and each mark adds intervalPerItem, about 100 times what it costs. The garbage that no shard
 	// counts waits for that long: abandoned uploads, and the blocks of released backups and snapshots.

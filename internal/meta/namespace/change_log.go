@@ -170,25 +170,25 @@ func (m *Machine) ListEntryIntents(directory uint64) (names []string, transactio
 }
 
 // ReadChangedEntries sets the entry of each of changes from its name. The first
-// settledCount of them had no intent, so a repetition after an error can skip them.
+// resolvedCount of them had no intent, so a repetition after an error can skip them.
 func (r Reader) ReadChangedEntries(
 	directory ids.Inode, changes []*namespacepb.DirectoryEntry,
-) (settledCount int, err error) {
+) (resolvedCount int, err error) {
 	database := cmp.Or(r.staged.Snapshot, r.database)
 	for index, change := range changes {
 		stored, err := readRecord[shardpb.EntryRecord](database, r.makeEntryKey(directory, change.Name))
 		if err != nil {
-			return settledCount, err
+			return resolvedCount, err
 		}
 		var blocker *shardpb.Transaction
 		if change.Entry, blocker = r.staged.resolveEntry(cmp.Or(stored, new(shardpb.EntryRecord))); blocker != nil {
-			return settledCount, &BlockedError{Blocker: blocker, ListedDirectory: directory}
+			return resolvedCount, &BlockedError{Blocker: blocker, ListedDirectory: directory}
 		}
-		if index == settledCount && stored.GetIntent() == nil {
-			settledCount++
+		if index == resolvedCount && stored.GetIntent() == nil {
+			resolvedCount++
 		}
 	}
-	return settledCount, nil
+	return resolvedCount, nil
 }
 
 // ReadListedDirectory returns a directory whose entries have just been read. If it is live

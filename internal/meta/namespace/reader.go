@@ -34,8 +34,8 @@ type Reader struct {
 	database pebble.Reader
 	records  *atomic.Pointer[recordCache]
 	shard    *shardpb.ShardRecord
-	// settledInode is set by IgnoreIntentsOf.
-	settledInode ids.Inode
+	// ignoredInode is set by IgnoreIntentsOf.
+	ignoredInode ids.Inode
 	// ignoresLastUnlink is set by IgnoreLastUnlink.
 	ignoresLastUnlink bool
 	// staged is set by WithStagedView.
@@ -61,7 +61,7 @@ func (e *PendingInodeError) Error() string {
 
 // IgnoreIntentsOf returns a reader that gives no PendingInodeError for inode.
 func (r Reader) IgnoreIntentsOf(inode ids.Inode) Reader {
-	r.settledInode = inode
+	r.ignoredInode = inode
 	return r
 }
 
@@ -84,7 +84,7 @@ func listInodeIntents(inode *shardpb.InodeRecord) []*shardpb.Transaction {
 
 func (r Reader) checkInodeIntents(inode *shardpb.InodeRecord) error {
 	pending := listInodeIntents(inode)
-	if len(pending) == 0 || getNumber(inode) == r.settledInode {
+	if len(pending) == 0 || getNumber(inode) == r.ignoredInode {
 		return nil
 	}
 	if r.ignoresLastUnlink && inode.Attributes.LinkCount == 1 && len(inode.LinkIntents) == 0 {

@@ -46,7 +46,7 @@ func (e *execution) decide(decide *shardpb.Decide) error {
 	if intent == nil {
 		return e.abort(decide.Transaction)
 	}
-	if err := e.settleStagedResult(intent, decide); err != nil {
+	if err := e.resolveStagedResult(intent, decide); err != nil {
 		return err
 	}
 	decision := &shardpb.Decision{Transaction: decide.Transaction}
@@ -76,9 +76,9 @@ func (e *execution) decide(decide *shardpb.Decide) error {
 	return e.commitTransaction(decision)
 }
 
-// settleStagedResult releases the stored result of a staged mutation to retries,
+// resolveStagedResult releases the stored result of a staged mutation to retries,
 // or withdraws it so that a retry executes the mutation (N1).
-func (e *execution) settleStagedResult(intent *shardpb.IntentRecord, decide *shardpb.Decide) error {
+func (e *execution) resolveStagedResult(intent *shardpb.IntentRecord, decide *shardpb.Decide) error {
 	channel, prepared := makeChannelID(intent.Mutation), decide.Prepared
 	stored, err := readRecord[shardpb.ChannelRecord](e.database, e.makeChannelKey(channel))
 	if err != nil || !stored.GetIntent().EqualVT(intent.Transaction) {

@@ -24,7 +24,7 @@ func ValidateMutation(request *namespacepb.MutateRequest) error {
 		return err
 	}
 	if request.GetRoutingInode() == 0 {
-		return fserr.New(fserr.Invalid, "the mutation has no operation, or its inode is 0")
+		return fserr.New(fserr.Invalid, "the mutation's operation %T has no inode", request.Operation)
 	}
 	switch operation := request.Operation.(type) {
 	case *namespacepb.MutateRequest_Create:

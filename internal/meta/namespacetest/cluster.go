@@ -163,7 +163,7 @@ func (c *Cluster) RunConcurrently(first, second func()) {
 	}
 }
 
-// RunInBackground implements txn.Runtime. Outside Run, it runs task at once.
+// RunInBackground implements txn.Runtime. Outside Run, it runs task immediately.
 func (c *Cluster) RunInBackground(task func()) {
 	if c.scheduler.running == nil {
 		task()

@@ -71,7 +71,7 @@ func (s *Shard) NewReader() namespace.Reader {
 	return s.Machine.NewReader(s.cluster.Database)
 }
 
-// raftGroup implements shardleader.RaftGroup with one replica, which commits each entry at once.
+// raftGroup implements shardleader.RaftGroup with one replica, which commits each entry immediately.
 type raftGroup struct {
 	shard *Shard
 }

@@ -30,7 +30,7 @@ func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 	}
 	response, err := l.Driver.Mutate(ctx, request, l.chooseDirectorySlot(request.GetCreate()))
 	if err == nil {
-		l.settleMutation(request, response)
+		l.releaseMutationReservation(request, response)
 		l.subtrees.recordMutation(request, response)
 	}
 	if lock := request.GetSetLock().GetLock(); lock != nil {

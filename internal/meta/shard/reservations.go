@@ -63,9 +63,9 @@ func (r *replica) grantGrowth(state *namespacepb.InodeState) {
 	}
 }
 
-// settleMutation ends the reservation of a commit, whose bytes are now part of the
+// releaseMutationReservation ends the reservation of a commit, whose bytes are now part of the
 // usage, and grants growth in the replies on which a client bases a working copy.
-func (l *leader) settleMutation(request *namespacepb.MutateRequest, response *namespacepb.MutateResponse) {
+func (l *leader) releaseMutationReservation(request *namespacepb.MutateRequest, response *namespacepb.MutateResponse) {
 	commit := request.GetCommit()
 	if commit.GetReservationId() != 0 && !commit.Draft && response.GetState().GetAttributes().GetLinkCount() > 0 {
 		l.reservations.Release(commit.ReservationId)

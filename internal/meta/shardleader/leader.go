@@ -140,7 +140,7 @@ func (l *Leader) recoverTransactions(ctx context.Context, interval time.Duration
 	}
 }
 
-// maintainLeases starts at once, because the end of the inherited long leases counts from its first pass.
+// maintainLeases starts immediately, because the end of the inherited long leases counts from its first pass.
 func (l *Leader) maintainLeases(ctx context.Context, interval time.Duration) {
 	for isLeading := true; isLeading; isLeading = l.options.Runtime.Sleep(ctx, interval) == nil {
 		if err := l.Leases.RunMaintenance(ctx); err != nil {

@@ -103,7 +103,7 @@ func (c *coordinator) canSpanShards() bool {
 		c.request.GetLink() != nil || c.request.GetRemove() != nil || c.request.GetRename() != nil
 }
 
-// runAttempt returns the result of the log entry that settled the mutation.
+// runAttempt returns the result of the log entry that decided the mutation.
 func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error) {
 	command := &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: c.mutation}}
 	for {

@@ -44,10 +44,10 @@ func (d *Driver) ReadChanges(
 	for _, name := range names {
 		response.Changes = append(response.Changes, &namespacepb.DirectoryEntry{Name: []byte(name)})
 	}
-	unsettled := response.Changes
+	unresolved := response.Changes
 	return retryRead(ctx, d, nil, func(reader namespace.Reader) (*namespacepb.ReadChangesResponse, error) {
-		settledCount, err := reader.ReadChangedEntries(number, unsettled)
-		if unsettled = unsettled[settledCount:]; err != nil {
+		resolvedCount, err := reader.ReadChangedEntries(number, unresolved)
+		if unresolved = unresolved[resolvedCount:]; err != nil {
 			return nil, err
 		}
 		directory, err := reader.ReadListedDirectory(number, nil, request.IsPartitionRead)

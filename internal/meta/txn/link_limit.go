@@ -10,8 +10,8 @@ import (
 )
 
 // The record of an inode lists the intents on its link count, so each read and write of it takes time in proportion
-// to them. Thousands of jobs may link one file, or move subdirectories out of one directory, at once. They queue at
-// their coordinators, where they hold neither an intent nor a call between shards.
+// to them. Thousands of jobs may link one file, or move subdirectories out of one directory, concurrently.
+// They queue at their coordinators, where they hold neither an intent nor a call between shards.
 const (
 	// maxLinkChangesPerFile bounds the running transactions of one coordinator.
 	maxLinkChangesPerFile = 16

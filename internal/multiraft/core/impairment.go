@@ -87,7 +87,7 @@ func (r *replica) tickTakeover() {
 func (r *replica) canReachMajority() bool {
 	heardCount := 0
 	for _, peer := range r.configuration.Replicas {
-		if _, isHeard := r.node.peerNodes[getNodeOf(peer.Id)]; !peer.IsLearner && (isHeard || peer.Id == r.id) {
+		if _, isKnownPeer := r.node.peerNodes[getNodeOf(peer.Id)]; !peer.IsLearner && (isKnownPeer || peer.Id == r.id) {
 			heardCount++
 		}
 	}

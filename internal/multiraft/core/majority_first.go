@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// Most of a node's CPU time is per message. A leader that is short of CPU therefore sends entries at once only to a
+// Most of a node's CPU time is per message. A leader that is short of CPU therefore sends entries immediately only to a
 // majority, and to its other followers once per tick. The first entry of each tick goes to all followers, and those
 // that commit it are the majority for the rest of that tick. The choice thus follows the latency of links and disks,
 // and a follower that fails delays commits by at most one tick.
@@ -54,7 +54,7 @@ func (r *replica) chooseMajority() {
 	}
 }
 
-// releaseHeldAppends sends f its entries, and further ones at once until the next choice.
+// releaseHeldAppends sends f its entries, and further ones immediately until the next choice.
 func (r *replica) releaseHeldAppends(f *follower) {
 	for _, message := range f.heldAppends {
 		r.releaseMessage(message)

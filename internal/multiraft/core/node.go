@@ -6,7 +6,7 @@
 // Invariants:
 //   - A vote, a vote request or an append acknowledgement, including a leader's
 //     to itself, is released only when every earlier log update is durable.
-//     Everything else is sent at once, so a leader writes in parallel with its
+//     Everything else is sent immediately, so a leader writes in parallel with its
 //     followers and commits without its own disk if they are faster.
 //   - Only committed entries are applied. The database may be ahead of the log
 //     after a crash, or behind it; recovery handles both.
@@ -147,17 +147,17 @@ func (node *Node) Receive(envelope *multiraftpb.Envelope) {
 		node.receiveNotice(envelope, notice)
 	}
 	for _, message := range envelope.Messages {
-		if replica := node.getAddressee(message.Group, message.To); replica != nil {
+		if replica := node.getTargetReplica(message.Group, message.To); replica != nil {
 			replica.receiveMessage(envelope.Address, message)
 		}
 	}
 	for _, query := range envelope.ReadQueries {
-		if replica := node.getAddressee(query.Group, query.To); replica != nil {
+		if replica := node.getTargetReplica(query.Group, query.To); replica != nil {
 			replica.answerReadQuery(envelope.Address, query)
 		}
 	}
 	for _, confirmation := range envelope.ReadConfirmations {
-		if replica := node.getAddressee(confirmation.Group, confirmation.To); replica != nil {
+		if replica := node.getTargetReplica(confirmation.Group, confirmation.To); replica != nil {
 			replica.receiveReadConfirmation(confirmation)
 		}
 	}
@@ -197,8 +197,8 @@ func (node *Node) getReplica(id ids.GroupID) *replica {
 	return nil
 }
 
-// getAddressee returns the replica with the given id, if it can process a message.
-func (node *Node) getAddressee(group uint32, id uint64) *replica {
+// getTargetReplica returns the replica with the given id, if it can process a message.
+func (node *Node) getTargetReplica(group uint32, id uint64) *replica {
 	replica := node.getReplica(ids.GroupID(group))
 	if replica == nil || replica.id != id || !replica.isParticipating() {
 		return nil

@@ -35,7 +35,7 @@ type hardState struct {
 
 // replica is this node's participant in one group.
 //
-// The raft library runs with asynchronous storage writes, and is told at once
+// The raft library runs with asynchronous storage writes, and is told immediately
 // that appended entries are stable, which for it only means readable from
 // raftStorage. Durability is enforced by holding back the other responses.
 type replica struct {

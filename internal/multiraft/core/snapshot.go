@@ -86,7 +86,7 @@ type pendingSnapshot struct {
 // ReceiveSnapshot takes a finished snapshot and the envelope of its last page.
 func (node *Node) ReceiveSnapshot(envelope *multiraftpb.Envelope, snapshot *statestore.StagedSnapshot) {
 	message := envelope.Messages[0]
-	r := node.getAddressee(message.Group, message.To)
+	r := node.getTargetReplica(message.Group, message.To)
 	if r == nil || !node.admitEnvelope(envelope) || message.Term < r.hardState.term {
 		snapshot.Discard()
 		return

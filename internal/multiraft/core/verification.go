@@ -13,7 +13,7 @@ import (
 //     probe, or for verificationTicks. Until it has caught up with a leader, it votes only for a
 //     log that is as new as that of each voter that answers: its floor.
 //  2. With any evidence of a loss (rollback.go) there is no timeout. The replica waits for
-//     witnesses that intersect every majority, and its floor stays if they fall silent.
+//     witnesses that intersect every majority, and its floor stays if they time out.
 //  3. Without such evidence and without witnesses it votes, because a rollback of a whole machine
 //     looks like a restart. It keeps asking, and GC waits meanwhile. conflict.go detects the loss.
 

@@ -371,7 +371,7 @@ func (adapter pebbleLogger) Fatalf(format string, arguments ...any) {
 	adapter.onFatalError(fmt.Errorf(format, arguments...))
 }
 
-// pacedFS delays the failure to create a file. Pebble repeats a failed flush at once,
+// pacedFS delays the failure to create a file. Pebble repeats a failed flush immediately,
 // which on a failed disk would occupy a core.
 type pacedFS struct{ vfs.FS }
 

@@ -90,7 +90,7 @@ type Coder struct {
 	// isReporting is set while a report of wrong fragments is in progress.
 	isReporting atomic.Bool
 
-	// builds merges the builds of a fragment that several holders offer at once.
+	// builds merges the builds of a fragment that several holders offer concurrently.
 	builds     singleflight.Group
 	buildSlots chan struct{}
 

@@ -69,7 +69,7 @@ func (s *simulation) fetchBlock(address string, getDuration func(source string) 
 	s.RecordTransfer(whole.Hash, address, source)
 }
 
-// startReaders starts readerCount readers at once on hostCount hosts.
+// startReaders starts readerCount readers concurrently on hostCount hosts.
 func (s *simulation) startReaders(hostCount int, getDuration func(source string) time.Duration) *sync.WaitGroup {
 	var readers sync.WaitGroup
 	for index := range readerCount {

@@ -128,7 +128,7 @@ type Repairer struct {
 	cleanVersion  atomic.Uint64
 	degradedCount atomic.Int64
 
-	// fetches merges the fetches of a block that several holders offer at once.
+	// fetches merges the fetches of a block that several holders offer concurrently.
 	fetches singleflight.Group
 	// Fallback copies, which are urgent, have their own slots so that they do not queue behind handoffs.
 	ownerSlots, fallbackSlots chan struct{}

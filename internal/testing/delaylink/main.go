@@ -19,7 +19,7 @@ import (
 const (
 	deviceName     = "delay0"
 	maxPacketBytes = 64 << 10
-	// The local table would deliver the packets at once, so it comes second, except for those from the device.
+	// The local table would deliver the packets immediately, so it comes second, except for those from the device.
 	routingCommands = `link set lo up
 address add 10.99.0.1/32 dev lo
 link set delay0 mtu 65000 txqueuelen 10000 up

@@ -142,7 +142,7 @@ func (o *minorityObserver) changeDirectory(directory string) error {
 	return group.Wait()
 }
 
-// checkCalls expects a create to be refused at once, and each read to be correct until it is refused.
+// checkCalls expects a create to be refused immediately, and each read to be correct until it is refused.
 func (o *minorityObserver) checkCalls(directory string) error {
 	var group errgroup.Group
 	group.Go(func() error { return checkRefusal("create", directory, os.WriteFile(directory+"/created", nil, 0o644)) })

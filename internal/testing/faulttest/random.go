@@ -143,7 +143,7 @@ func (s *session) injectFault(name string) error {
 	return runSteps(s.sleepBetweenSteps, func() error { return s.applyFault(name) })
 }
 
-// applyFault injects a fault at once, and returns when the cluster has recovered from it.
+// applyFault injects a fault immediately, and returns when the cluster has recovered from it.
 func (s *session) applyFault(name string) error {
 	fmt.Fprintln(s.options.Output, "fault", name)
 	start := time.Now().UnixNano()

@@ -88,7 +88,7 @@ func (w *wave) watchRunDirectory(ctx context.Context, p *phase) error {
 	})
 }
 
-// repeatAtInterval calls action at once and then once per interval, until ctx ends or action fails.
+// repeatAtInterval calls action immediately and then once per interval, until ctx ends or action fails.
 func repeatAtInterval(ctx context.Context, interval time.Duration, action func() error) error {
 	for {
 		next := time.Now().Add(interval)

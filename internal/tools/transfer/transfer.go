@@ -26,7 +26,7 @@ import (
 type Options struct {
 	// Recursive permits directories as sources.
 	Recursive bool
-	// Parallelism is the number of files copied at once.
+	// Parallelism is the number of files copied concurrently.
 	Parallelism int
 	// Progress, if set, is written the bytes that are copied, concurrently.
 	Progress io.Writer

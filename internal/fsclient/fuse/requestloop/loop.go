@@ -36,7 +36,7 @@ const (
 type Queue interface {
 	// Read waits for one request. It fails with ENODEV once the connection has ended.
 	Read(buffer []byte) (int, error)
-	// IsReadable reports whether Read would return at once.
+	// IsReadable reports whether Read would return immediately.
 	IsReadable() bool
 }
 

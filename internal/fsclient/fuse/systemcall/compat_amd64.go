@@ -53,7 +53,7 @@ func (c *Call) translateToNative() {
 			c.registers[5] = c.registers[4]
 		}
 	case c.number == unix.SYS_ACCESS && uint32(c.registers[1]) > unix.R_OK|unix.W_OK|unix.X_OK:
-		// access refuses that mode at once, so this is the i386 mount, which a 64-bit program can call too.
+		// access refuses that mode immediately, so this is the i386 mount, which a 64-bit program can call too.
 		c.translateCompatCall(i386Numbers)
 	case !c.hasLowAddresses():
 	case !c.readMemory(uintptr(c.getProgramCounter())-uintptr(len(instruction)), instruction[:]):

@@ -8,7 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-// minConcurrentMoves is the number of groups that may move at once in a small
+// minConcurrentMoves is the number of groups that may move concurrently in a small
 // cluster. A larger one allows one per metadata node.
 const minConcurrentMoves = 4
 

@@ -19,7 +19,7 @@ func newLayout(initialMemberCount, addedCount int) *controlpb.MetadataLayout {
 	return layout
 }
 
-// rebalanceFully plans until nothing changes, with every group settling at once.
+// rebalanceFully plans until nothing changes, with every group settling immediately.
 func rebalanceFully(t *testing.T, layout *controlpb.MetadataLayout, down ...uint32) *groupPlanner {
 	current := nodehealth.Snapshot{ClusterMap: &controlpb.ClusterMap{Version: 1, Metadata: layout}}
 	for _, node := range layout.Nodes {

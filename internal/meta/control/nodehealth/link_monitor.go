@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// WitnessCount clients probe every metadata node, whatever the size of the cluster.
-	WitnessCount = 16
+	// FullObserverCount clients probe every metadata node, whatever the size of the cluster.
+	FullObserverCount = 16
 	// maxObserverCount bounds the stored reports.
 	maxObserverCount = 100_000
-	// A report is used for reportLifetime, or for backgroundReportLifetime if it is not a witness's.
+	// A report is used for reportLifetime, or for backgroundReportLifetime if it is not a full observer's.
 	reportLifetime           = 1500 * time.Millisecond
 	backgroundReportLifetime = 5 * time.Second
 	// NodeConfirmationDelay and clientConfirmationDelay are how long a fault must be present,
@@ -45,9 +45,9 @@ type LinkMonitor struct {
 	mu      sync.Mutex
 	now     time.Duration
 	reports map[ObserverKey]received[*controlpb.ReportLinksRequest]
-	// witnessRanks are the lowest ranks of the clients in reports, in ascending order.
-	witnessRanks []uint32
-	nodes        map[uint32]*nodeHistory
+	// fullObserverRanks are the lowest ranks of the clients in reports, in ascending order.
+	fullObserverRanks []uint32
+	nodes             map[uint32]*nodeHistory
 	// clientFaultDurations has the time for which each client has had a fault, less the deductions for gaps.
 	clientFaultDurations map[string]time.Duration
 	// linkConditionTimes has the start of each present condition.
@@ -60,8 +60,8 @@ type ObserverKey struct {
 	ClientName string
 }
 
-// getWitnessRank spreads the witnesses over racks, and is the same on all nodes.
-func (k ObserverKey) getWitnessRank() uint32 { return crc32.ChecksumIEEE([]byte(k.ClientName)) }
+// getFullObserverRank spreads the full observers over racks, and is the same on all nodes.
+func (k ObserverKey) getFullObserverRank() uint32 { return crc32.ChecksumIEEE([]byte(k.ClientName)) }
 
 type nodeHistory struct {
 	// The node is in the sets of loadEvidence until these times.
@@ -93,7 +93,7 @@ func NewLinkMonitor() *LinkMonitor {
 func (m *LinkMonitor) GetDiagnosis() LinkDiagnosis { return m.diagnosis.Load() }
 
 // RecordReport reports whether the sender should keep probing all nodes.
-func (m *LinkMonitor) RecordReport(key ObserverKey, report *controlpb.ReportLinksRequest) (isWitness bool) {
+func (m *LinkMonitor) RecordReport(key ObserverKey, report *controlpb.ReportLinksRequest) (isFullObserver bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	previous, isKnown := m.reports[key]
@@ -106,15 +106,16 @@ func (m *LinkMonitor) RecordReport(key ObserverKey, report *controlpb.ReportLink
 			report: report, at: m.now,
 		}
 	}
-	return key.NodeID != 0 || m.admitWitnessLocked(key.getWitnessRank())
+	return key.NodeID != 0 || m.admitFullObserverLocked(key.getFullObserverRank())
 }
 
-func (m *LinkMonitor) admitWitnessLocked(rank uint32) (isAdmitted bool) {
-	index, isFound := slices.BinarySearch(m.witnessRanks, rank)
-	if !isFound && index < WitnessCount {
-		m.witnessRanks = slices.Insert(m.witnessRanks[:min(len(m.witnessRanks), WitnessCount-1)], index, rank)
+func (m *LinkMonitor) admitFullObserverLocked(rank uint32) (isAdmitted bool) {
+	index, isFound := slices.BinarySearch(m.fullObserverRanks, rank)
+	if !isFound && index < FullObserverCount {
+		kept := m.fullObserverRanks[:min(len(m.fullObserverRanks), FullObserverCount-1)]
+		m.fullObserverRanks = slices.Insert(kept, index, rank)
 	}
-	return index < WitnessCount
+	return index < FullObserverCount
 }
 
 // Update advances the clock by TickInterval and publishes a diagnosis.
@@ -124,7 +125,7 @@ func (m *LinkMonitor) Update(
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.now += TickInterval
-	m.selectWitnessesLocked()
+	m.selectFullObserversLocked()
 	evidence := m.collectLoadEvidenceLocked()
 	analysis := newLinkAnalysis(clusterMap.Metadata, m.listObservationsLocked(), leaderIDs, evidence)
 	diagnosis := m.diagnoseNodesLocked(analysis, analysis.findFaults(controlLeaderID))
@@ -138,15 +139,15 @@ func (m *LinkMonitor) Update(
 	return diagnosis
 }
 
-// selectWitnessesLocked also forgets the observers that have stopped.
-func (m *LinkMonitor) selectWitnessesLocked() {
-	m.witnessRanks = nil
+// selectFullObserversLocked also forgets the observers that have stopped.
+func (m *LinkMonitor) selectFullObserversLocked() {
+	m.fullObserverRanks = nil
 	for key, last := range m.reports {
-		age, wasWitness := m.now-last.at, len(last.report.Links) > 1
-		if age > 2*linkprobe.MaxReportInterval || wasWitness && age > backgroundReportLifetime {
+		age, wasFullObserver := m.now-last.at, len(last.report.Links) > 1
+		if age > 2*linkprobe.MaxReportInterval || wasFullObserver && age > backgroundReportLifetime {
 			delete(m.reports, key)
 		} else if key.NodeID == 0 {
-			m.admitWitnessLocked(key.getWitnessRank())
+			m.admitFullObserverLocked(key.getFullObserverRank())
 		}
 	}
 }

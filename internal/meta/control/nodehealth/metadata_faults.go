@@ -13,7 +13,7 @@ import (
 const (
 	// A fault needs one reporter in observersPerReporter observers, within these limits. Each reporter
 	// of the median node requires noiseFactor more, because congestion produces those for every node.
-	minReporterCount, maxReporterCount = 2, WitnessCount / 2
+	minReporterCount, maxReporterCount = 2, FullObserverCount / 2
 	observersPerReporter               = 4
 	noiseFactor                        = 2
 	// A disk is slow if its fastest append takes minSlowAppendLatency, and slowFactor times the median.

@@ -12,8 +12,8 @@ import (
 // This file interprets the probes that storage nodes report (package probe). It marks a node as faulty only
 // by comparison with the others, so that load is no fault.
 const (
-	// minWitnessDomainCount failure domains must agree that a node's transfers are bad.
-	minWitnessDomainCount = 2
+	// minReportingDomainCount failure domains must agree that a node's transfers are bad.
+	minReportingDomainCount = 2
 	// A lower load than minLoadBytesPerSecond explains no slow probe.
 	minLoadBytesPerSecond = 1 << 20
 	// If more than one node in nodesPerSlowNode is slow, the cause is not in those nodes.
@@ -86,7 +86,7 @@ type probeAnalysis struct {
 	// A probe that takes more nanoseconds than these is slow.
 	transferLimit, diskLimit int64
 	medianLoad               uint64
-	// With hasFewDomains, each node is a witness of its own.
+	// With hasFewDomains, each node counts as a domain.
 	hasFewDomains bool
 	isCongested   bool
 }
@@ -226,20 +226,21 @@ func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
 func (a *probeAnalysis) hasBadTransfers(probed *probedNode, isBad func(transfer) bool) bool {
 	isGood := func(result transfer) bool { return !isBad(result) }
 	for side, peerSide := range [...]direction{outgoing: incoming, incoming: outgoing} {
-		witnesses, goodDomains := make(map[DomainKey]bool), make(map[DomainKey]bool)
+		reportingDomains, goodDomains := make(map[DomainKey]bool), make(map[DomainKey]bool)
 		for _, result := range probed.transfers[side] {
 			domain := GetDomainKey(result.peer.Node)
 			if a.hasFewDomains {
 				domain = DomainKey{nodeID: result.peer.Node.Id}
 			}
 			if slices.ContainsFunc(result.peer.transfers[peerSide], isGood) || isGood(result) {
-				witnesses[domain] = true
+				reportingDomains[domain] = true
 			}
 			if isGood(result) {
 				goodDomains[domain] = true
 			}
 		}
-		if count := len(witnesses) - len(goodDomains); count >= minWitnessDomainCount && count > len(goodDomains) {
+		count := len(reportingDomains) - len(goodDomains)
+		if count >= minReportingDomainCount && count > len(goodDomains) {
 			return true
 		}
 	}

@@ -233,7 +233,7 @@ type ReportLinksRequest struct {
 	NodeId uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Tells apart the clients that share a certificate.
 	HostName string `protobuf:"bytes,2,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
-	// Empty if a client only asks whether it is a witness.
+	// Empty if a client only asks whether it is a full observer.
 	Links []*LinkReport `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	// The duration of a metadata node's fastest recent log append.
 	DiskLatencyNanoseconds int64 `protobuf:"varint,4,opt,name=disk_latency_nanoseconds,json=diskLatencyNanoseconds,proto3" json:"disk_latency_nanoseconds,omitempty"`
@@ -329,9 +329,9 @@ func (x *ReportLinksRequest) GetCallsPerSecond() int64 {
 type ReportLinksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client should keep probing all metadata nodes.
-	IsWitness     bool `protobuf:"varint,1,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFullObserver bool `protobuf:"varint,1,opt,name=is_full_observer,json=isFullObserver,proto3" json:"is_full_observer,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportLinksResponse) Reset() {
@@ -364,9 +364,9 @@ func (*ReportLinksResponse) Descriptor() ([]byte, []int) {
 	return file_controlpb_links_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *ReportLinksResponse) GetIsWitness() bool {
+func (x *ReportLinksResponse) GetIsFullObserver() bool {
 	if x != nil {
-		return x.IsWitness
+		return x.IsFullObserver
 	}
 	return false
 }
@@ -399,10 +399,9 @@ const file_controlpb_links_proto_rawDesc = "" +
 	"\x17unreachable_storage_ids\x18\x05 \x03(\rR\x15unreachableStorageIds\x12\x1f\n" +
 	"\vcut_clients\x18\x06 \x03(\tR\n" +
 	"cutClients\x12(\n" +
-	"\x10calls_per_second\x18\a \x01(\x03R\x0ecallsPerSecond\"4\n" +
-	"\x13ReportLinksResponse\x12\x1d\n" +
-	"\n" +
-	"is_witness\x18\x01 \x01(\bR\tisWitnessB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
+	"\x10calls_per_second\x18\a \x01(\x03R\x0ecallsPerSecond\"?\n" +
+	"\x13ReportLinksResponse\x12(\n" +
+	"\x10is_full_observer\x18\x01 \x01(\bR\x0eisFullObserverB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 
 var (
 	file_controlpb_links_proto_rawDescOnce sync.Once

@@ -132,7 +132,7 @@ func (m *ReportLinksResponse) CloneVT() *ReportLinksResponse {
 		return (*ReportLinksResponse)(nil)
 	}
 	r := new(ReportLinksResponse)
-	r.IsWitness = m.IsWitness
+	r.IsFullObserver = m.IsFullObserver
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -298,7 +298,7 @@ func (this *ReportLinksResponse) EqualVT(that *ReportLinksResponse) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.IsWitness != that.IsWitness {
+	if this.IsFullObserver != that.IsFullObserver {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -614,9 +614,9 @@ func (m *ReportLinksResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsWitness {
+	if m.IsFullObserver {
 		i--
-		if m.IsWitness {
+		if m.IsFullObserver {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -737,7 +737,7 @@ func (m *ReportLinksResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.IsWitness {
+	if m.IsFullObserver {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1412,7 +1412,7 @@ func (m *ReportLinksResponse) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsWitness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFullObserver", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1429,7 +1429,7 @@ func (m *ReportLinksResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsWitness = bool(v != 0)
+			m.IsFullObserver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

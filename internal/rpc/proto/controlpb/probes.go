@@ -25,7 +25,7 @@ var (
 	// ReportLinks is served by every metadata node, so that it does not depend on the link to a leader.
 	ReportLinks = rpc.NewMethod[ReportLinksRequest, ReportLinksResponse](
 		471, "control.ReportLinks", clientRoles|pki.RoleMeta)
-	// ReportLinksToLeader is ReportLinks on the control leader, for clients that are not witnesses.
+	// ReportLinksToLeader is ReportLinks on the control leader, for clients that are not full observers.
 	ReportLinksToLeader = rpc.NewMethod[ReportLinksRequest, ReportLinksResponse](
 		472, "control.ReportLinksToLeader", clientRoles)
 )

@@ -201,7 +201,7 @@ type PollRecallsRequest struct {
 	Holder uint64                 `protobuf:"fixed64,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	// By shard.
 	Acknowledged map[uint32]*namespacepb.RecallCursor `protobuf:"bytes,2,rep,name=acknowledged,proto3" json:"acknowledged,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The client has dropped all leases and accepts no more. The call returns at once.
+	// The client has dropped all leases and accepts no more. The call returns immediately.
 	IsClosing     bool `protobuf:"varint,3,opt,name=is_closing,json=isClosing,proto3" json:"is_closing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -14,7 +14,7 @@ var (
 		"multiraft.SendSnapshotPage", pki.RoleMeta).ServedBy(pki.RoleMeta)
 )
 
-// GetTerm lets a client confirm a ReadQuorum. Any replica answers at once.
+// GetTerm lets a client confirm a ReadQuorum. Any replica answers immediately.
 var GetTerm = rpc.NewMethod[GetTermRequest, GetTermResponse](104, "multiraft.GetTerm",
 	pki.RoleClient|pki.RoleAdmin|pki.RoleMeta)
 

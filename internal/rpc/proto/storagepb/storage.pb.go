@@ -471,7 +471,7 @@ type FindSourceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	// Where the caller will serve the block with GetCached. Without an address,
-	// the caller is sent to a storage node at once.
+	// the caller is sent to a storage node immediately.
 	PeerAddress string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// The caller's previous source has failed.
 	HasFailed bool `protobuf:"varint,3,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`

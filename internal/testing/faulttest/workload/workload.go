@@ -55,7 +55,7 @@ type behavior struct {
 	workersPerMount int
 	// maxPause bounds the random pause between steps.
 	maxPause time.Duration
-	// prepare makes the worker's object usable. Any number of workers may call it at once.
+	// prepare makes the worker's object usable. Any number of workers may call it concurrently.
 	prepare func(*worker) error
 	step    func(*worker)
 	audit   func(*worker)

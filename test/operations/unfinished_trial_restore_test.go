@@ -13,8 +13,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
-// startWithUnfinishedDrill runs a refused restore on meta2, which is then an empty cluster with an id of its own.
-func startWithUnfinishedDrill(t *testing.T) fixture {
+// startWithUnfinishedTrialRestore runs a refused restore on meta2, which is then an empty cluster with its own id.
+func startWithUnfinishedTrialRestore(t *testing.T) fixture {
 	f := startFixture(t, 3)
 	backupPath, _ := f.createBackup()
 	nodes := f.ListNodes(localcluster.RoleMeta)
@@ -32,15 +32,15 @@ func startWithUnfinishedDrill(t *testing.T) fixture {
 	return f
 }
 
-func TestUnfinishedRestoreDrillTakesNoStorageNode(t *testing.T) {
-	f := startWithUnfinishedDrill(t)
+func TestUnfinishedTrialRestoreTakesNoStorageNode(t *testing.T) {
+	f := startWithUnfinishedTrialRestore(t)
 	for range 2 {
 		f.restartStorageNodesInTurn()
 	}
 }
 
-func TestStorageNodeBesideAnUnfinishedDrillWaitsForPausedMetadataNodes(t *testing.T) {
-	f := startWithUnfinishedDrill(t)
+func TestStorageNodeBesideAnUnfinishedTrialRestoreWaitsForPausedMetadataNodes(t *testing.T) {
+	f := startWithUnfinishedTrialRestore(t)
 	storage := f.getNode("storage0")
 	signalNodes := func(signal syscall.Signal) {
 		for _, node := range f.ListNodes(localcluster.RoleMeta)[:2] {
@@ -61,5 +61,5 @@ func TestStorageNodeBesideAnUnfinishedDrillWaitsForPausedMetadataNodes(t *testin
 		return isRefused || strings.Contains(string(log), "serve different restores") ||
 			f.countRegistrations(storage[0]) > registrationCount
 	})
-	require.False(t, isRefused, "the storage node binds to the drill and exits")
+	require.False(t, isRefused, "the storage node binds to the trial restore and exits")
 }

@@ -10,10 +10,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-func TestWitnessesAreFewAndAreReplaced(t *testing.T) {
+func TestFullObserversAreFewAndAreReplaced(t *testing.T) {
 	monitor := NewLinkMonitor()
 	clusterMap := &controlpb.ClusterMap{Metadata: controlpb.NewMetadataLayout(make([]string, 3), 12, 3)}
-	countWitnesses := func(prefix string) (count int) {
+	countFullObservers := func(prefix string) (count int) {
 		for index := range 2540 {
 			key := ObserverKey{ClientName: fmt.Sprint(prefix, index)}
 			if monitor.RecordReport(key, &controlpb.ReportLinksRequest{}) {
@@ -24,8 +24,8 @@ func TestWitnessesAreFewAndAreReplaced(t *testing.T) {
 		return count
 	}
 	for _, prefix := range []string{"first", "second"} {
-		require.Less(t, countWitnesses(prefix), 10*WitnessCount, "clients that start together")
-		require.Equal(t, WitnessCount, countWitnesses(prefix))
+		require.Less(t, countFullObservers(prefix), 10*FullObserverCount, "clients that start together")
+		require.Equal(t, FullObserverCount, countFullObservers(prefix))
 		monitor.now += time.Hour
 		monitor.Update(clusterMap, 1, nil)
 	}
