@@ -90,7 +90,9 @@ type Status struct {
 	// Set by the status command, if every shard answers it.
 	Snapshots *SnapshotSummary `protobuf:"bytes,20,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// Absent until erasure coding is first enabled.
-	Coding        *CodingStatus `protobuf:"bytes,21,opt,name=coding,proto3" json:"coding,omitempty"`
+	Coding *CodingStatus `protobuf:"bytes,21,opt,name=coding,proto3" json:"coding,omitempty"`
+	// Absent unless the number of shards is growing.
+	Growth        *GrowthStatus `protobuf:"bytes,70,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,13 @@ func (x *Status) GetSnapshots() *SnapshotSummary {
 func (x *Status) GetCoding() *CodingStatus {
 	if x != nil {
 		return x.Coding
+	}
+	return nil
+}
+
+func (x *Status) GetGrowth() *GrowthStatus {
+	if x != nil {
+		return x.Growth
 	}
 	return nil
 }
@@ -1078,9 +1087,9 @@ var File_controlpb_admin_proto protoreflect.FileDescriptor
 
 const file_controlpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15controlpb/admin.proto\x12\x0evulcan.control\x1a\x16controlpb/coding.proto\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"D\n" +
+	"\x15controlpb/admin.proto\x12\x0evulcan.control\x1a\x16controlpb/coding.proto\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\x1a\x1ccontrolpb/shard_growth.proto\"D\n" +
 	"\x10GetStatusRequest\x120\n" +
-	"\x14requires_new_reports\x18\x01 \x01(\bR\x12requiresNewReports\"\x99\x05\n" +
+	"\x14requires_new_reports\x18\x01 \x01(\bR\x12requiresNewReports\"\xcf\x05\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1100,7 +1109,8 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"\x05cycle\x18\f \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\x12#\n" +
 	"\rreplica_count\x18\r \x01(\rR\freplicaCount\x12=\n" +
 	"\tsnapshots\x18\x14 \x01(\v2\x1f.vulcan.control.SnapshotSummaryR\tsnapshots\x124\n" +
-	"\x06coding\x18\x15 \x01(\v2\x1c.vulcan.control.CodingStatusR\x06coding\"J\n" +
+	"\x06coding\x18\x15 \x01(\v2\x1c.vulcan.control.CodingStatusR\x06coding\x124\n" +
+	"\x06growth\x18F \x01(\v2\x1c.vulcan.control.GrowthStatusR\x06growth\"J\n" +
 	"\x0fSnapshotSummary\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
 	"\fpinned_bytes\x18\x02 \x01(\x04R\vpinnedBytes\"b\n" +
@@ -1196,9 +1206,10 @@ var file_controlpb_admin_proto_goTypes = []any{
 	(*Usage)(nil),                   // 17: vulcan.control.Usage
 	(*GCCycle)(nil),                 // 18: vulcan.control.GCCycle
 	(*CodingStatus)(nil),            // 19: vulcan.control.CodingStatus
-	(NodeState)(0),                  // 20: vulcan.control.NodeState
-	(*StorageReport)(nil),           // 21: vulcan.control.StorageReport
-	(*ClusterMap)(nil),              // 22: vulcan.control.ClusterMap
+	(*GrowthStatus)(nil),            // 20: vulcan.control.GrowthStatus
+	(NodeState)(0),                  // 21: vulcan.control.NodeState
+	(*StorageReport)(nil),           // 22: vulcan.control.StorageReport
+	(*ClusterMap)(nil),              // 23: vulcan.control.ClusterMap
 }
 var file_controlpb_admin_proto_depIdxs = []int32{
 	3,  // 0: vulcan.control.Status.problems:type_name -> vulcan.control.Problem
@@ -1208,15 +1219,16 @@ var file_controlpb_admin_proto_depIdxs = []int32{
 	18, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
 	2,  // 5: vulcan.control.Status.snapshots:type_name -> vulcan.control.SnapshotSummary
 	19, // 6: vulcan.control.Status.coding:type_name -> vulcan.control.CodingStatus
-	20, // 7: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
-	21, // 8: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
-	20, // 9: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
-	22, // 10: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	20, // 7: vulcan.control.Status.growth:type_name -> vulcan.control.GrowthStatus
+	21, // 8: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
+	22, // 9: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
+	21, // 10: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
+	23, // 11: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_admin_proto_init() }
@@ -1228,6 +1240,7 @@ func file_controlpb_admin_proto_init() {
 	file_controlpb_control_proto_init()
 	file_controlpb_gc_proto_init()
 	file_controlpb_map_proto_init()
+	file_controlpb_shard_growth_proto_init()
 	file_controlpb_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

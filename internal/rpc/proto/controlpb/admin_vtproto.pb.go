@@ -54,6 +54,7 @@ func (m *Status) CloneVT() *Status {
 	r.ReplicaCount = m.ReplicaCount
 	r.Snapshots = m.Snapshots.CloneVT()
 	r.Coding = m.Coding.CloneVT()
+	r.Growth = m.Growth.CloneVT()
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*Problem, len(rhs))
 		for k, v := range rhs {
@@ -474,6 +475,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if !this.Coding.EqualVT(that.Coding) {
+		return false
+	}
+	if !this.Growth.EqualVT(that.Growth) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -903,6 +907,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Growth != nil {
+		size, err := m.Growth.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Coding != nil {
 		size, err := m.Coding.MarshalToSizedBufferVT(dAtA[:i])
@@ -1844,6 +1860,10 @@ func (m *Status) SizeVT() (n int) {
 		l = m.Coding.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Growth != nil {
+		l = m.Growth.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2622,6 +2642,42 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				m.Coding = &CodingStatus{}
 			}
 			if err := m.Coding.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Growth", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Growth == nil {
+				m.Growth = &GrowthStatus{}
+			}
+			if err := m.Growth.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

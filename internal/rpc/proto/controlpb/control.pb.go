@@ -175,9 +175,11 @@ type OpenSessionRequest struct {
 	// Set by the leader: the SessionRecord.owner.
 	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The highest format version that the client supports. Releases before 0.5.0 send 0.
-	NewestFormat  uint32 `protobuf:"varint,5,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewestFormat uint32 `protobuf:"varint,5,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// From format 7: no split of a shard begins while the session is live.
+	ExcludesSplits bool `protobuf:"varint,70,opt,name=excludes_splits,json=excludesSplits,proto3" json:"excludes_splits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OpenSessionRequest) Reset() {
@@ -243,6 +245,13 @@ func (x *OpenSessionRequest) GetNewestFormat() uint32 {
 		return x.NewestFormat
 	}
 	return 0
+}
+
+func (x *OpenSessionRequest) GetExcludesSplits() bool {
+	if x != nil {
+		return x.ExcludesSplits
+	}
+	return false
 }
 
 type OpenSessionResponse struct {
@@ -1473,7 +1482,9 @@ type MetadataHeartbeatRequest struct {
 	// The id that this process has in the map while node_id is 0. After its removal, it must not register again.
 	RegisteredNodeId uint32 `protobuf:"varint,20,opt,name=registered_node_id,json=registeredNodeId,proto3" json:"registered_node_id,omitempty"`
 	// When a storage node first confirmed the metadata to the running metadata nodes, or 0. Absent in release 0.5.0.
-	ConfirmedNs   int64 `protobuf:"varint,21,opt,name=confirmed_ns,json=confirmedNs,proto3" json:"confirmed_ns,omitempty"`
+	ConfirmedNs int64 `protobuf:"varint,21,opt,name=confirmed_ns,json=confirmedNs,proto3" json:"confirmed_ns,omitempty"`
+	// From format 7: the id of the node's Raft directory, for ShardSplit.disk_ids.
+	DiskId        uint64 `protobuf:"fixed64,70,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1602,6 +1613,13 @@ func (x *MetadataHeartbeatRequest) GetRegisteredNodeId() uint32 {
 func (x *MetadataHeartbeatRequest) GetConfirmedNs() int64 {
 	if x != nil {
 		return x.ConfirmedNs
+	}
+	return 0
+}
+
+func (x *MetadataHeartbeatRequest) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
 	}
 	return 0
 }
@@ -1746,6 +1764,8 @@ type GroupReport struct {
 	RequestCount uint64 `protobuf:"varint,7,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// The shard serves no client until the control leader has completed a recovery.
 	NeedsRecovery bool `protobuf:"varint,8,opt,name=needs_recovery,json=needsRecovery,proto3" json:"needs_recovery,omitempty"`
+	// From format 7. Absent unless the shard is being split.
+	Split         *SplitProgress `protobuf:"bytes,70,opt,name=split,proto3" json:"split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1834,6 +1854,13 @@ func (x *GroupReport) GetNeedsRecovery() bool {
 		return x.NeedsRecovery
 	}
 	return false
+}
+
+func (x *GroupReport) GetSplit() *SplitProgress {
+	if x != nil {
+		return x.Split
+	}
+	return nil
 }
 
 type GetUsageRequest struct {
@@ -2081,7 +2108,7 @@ var File_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/control.proto\x12\x0evulcan.control\x1a\x1ccontrolpb/certificates.proto\x1a\x12controlpb/gc.proto\x1a\x15controlpb/links.proto\x1a\x13controlpb/map.proto\x1a\x17controlpb/writers.proto\"\xd1\x01\n" +
+	"\x17controlpb/control.proto\x12\x0evulcan.control\x1a\x1ccontrolpb/certificates.proto\x1a\x12controlpb/gc.proto\x1a\x15controlpb/links.proto\x1a\x13controlpb/map.proto\x1a\x1ccontrolpb/shard_growth.proto\x1a\x17controlpb/writers.proto\"\xd1\x01\n" +
 	"\rGetMapRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\"\n" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12)\n" +
@@ -2091,13 +2118,14 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0eGetMapResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12!\n" +
 	"\fconfirmed_ns\x18\x02 \x01(\x03R\vconfirmedNs\x120\n" +
-	"\x14overloaded_shard_ids\x18\x03 \x03(\rR\x12overloadedShardIds\"\x9b\x01\n" +
+	"\x14overloaded_shard_ids\x18\x03 \x03(\rR\x12overloadedShardIds\"\xc4\x01\n" +
 	"\x12OpenSessionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\tR\vincarnation\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12#\n" +
-	"\rnewest_format\x18\x05 \x01(\rR\fnewestFormat\"\x84\x01\n" +
+	"\rnewest_format\x18\x05 \x01(\rR\fnewestFormat\x12'\n" +
+	"\x0fexcludes_splits\x18F \x01(\bR\x0eexcludesSplits\"\x84\x01\n" +
 	"\x13OpenSessionResponse\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x14\n" +
@@ -2214,7 +2242,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x10recovery_version\x18\b \x01(\x04R\x0frecoveryVersion\"p\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
-	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xd9\x04\n" +
+	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xf2\x04\n" +
 	"\x18MetadataHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2230,7 +2258,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\rrevoked_names\x18\v \x03(\tR\frevokedNames\x12D\n" +
 	"\x0ffollowed_groups\x18\x0f \x03(\v2\x1b.vulcan.control.GroupReportR\x0efollowedGroups\x12,\n" +
 	"\x12registered_node_id\x18\x14 \x01(\rR\x10registeredNodeId\x12!\n" +
-	"\fconfirmed_ns\x18\x15 \x01(\x03R\vconfirmedNs\"\x9e\x03\n" +
+	"\fconfirmed_ns\x18\x15 \x01(\x03R\vconfirmedNs\x12\x17\n" +
+	"\adisk_id\x18F \x01(\x06R\x06diskId\"\x9e\x03\n" +
 	"\x12MetadataDiskReport\x12'\n" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x15\n" +
 	"\x06is_low\x18\x02 \x01(\bR\x05isLow\x12\x17\n" +
@@ -2243,7 +2272,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x15conflicting_group_ids\x18\b \x03(\rR\x13conflictingGroupIds\x12'\n" +
 	"\x0flacks_witnesses\x18\t \x01(\bR\x0elacksWitnesses\x12+\n" +
 	"\x11witness_addresses\x18\n" +
-	" \x03(\tR\x10witnessAddresses\"\x80\x02\n" +
+	" \x03(\tR\x10witnessAddresses\"\xb5\x02\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2254,7 +2283,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"is_settled\x18\x06 \x01(\bR\tisSettled\x12#\n" +
 	"\rrequest_count\x18\a \x01(\x04R\frequestCount\x12%\n" +
-	"\x0eneeds_recovery\x18\b \x01(\bR\rneedsRecovery\"+\n" +
+	"\x0eneeds_recovery\x18\b \x01(\bR\rneedsRecovery\x123\n" +
+	"\x05split\x18F \x01(\v2\x1d.vulcan.control.SplitProgressR\x05split\"+\n" +
 	"\x0fGetUsageRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\x04R\aproject\"\xb8\x01\n" +
 	"\x05Usage\x12%\n" +
@@ -2315,7 +2345,8 @@ var file_controlpb_control_proto_goTypes = []any{
 	(*CensusAnswer)(nil),             // 24: vulcan.control.CensusAnswer
 	(*SegmentCounts)(nil),            // 25: vulcan.control.SegmentCounts
 	(*GCCycle)(nil),                  // 26: vulcan.control.GCCycle
-	(*CertificateRecord)(nil),        // 27: vulcan.control.CertificateRecord
+	(*SplitProgress)(nil),            // 27: vulcan.control.SplitProgress
+	(*CertificateRecord)(nil),        // 28: vulcan.control.CertificateRecord
 }
 var file_controlpb_control_proto_depIdxs = []int32{
 	23, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
@@ -2332,12 +2363,13 @@ var file_controlpb_control_proto_depIdxs = []int32{
 	18, // 11: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
 	17, // 12: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
 	18, // 13: vulcan.control.MetadataHeartbeatRequest.followed_groups:type_name -> vulcan.control.GroupReport
-	27, // 14: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	27, // 14: vulcan.control.GroupReport.split:type_name -> vulcan.control.SplitProgress
+	28, // 15: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_control_proto_init() }
@@ -2349,6 +2381,7 @@ func file_controlpb_control_proto_init() {
 	file_controlpb_gc_proto_init()
 	file_controlpb_links_proto_init()
 	file_controlpb_map_proto_init()
+	file_controlpb_shard_growth_proto_init()
 	file_controlpb_writers_proto_init()
 	file_controlpb_control_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}

@@ -74,6 +74,7 @@ func (m *OpenSessionRequest) CloneVT() *OpenSessionRequest {
 	r.Incarnation = m.Incarnation
 	r.Owner = m.Owner
 	r.NewestFormat = m.NewestFormat
+	r.ExcludesSplits = m.ExcludesSplits
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -411,6 +412,7 @@ func (m *MetadataHeartbeatRequest) CloneVT() *MetadataHeartbeatRequest {
 	r.Disk = m.Disk.CloneVT()
 	r.RegisteredNodeId = m.RegisteredNodeId
 	r.ConfirmedNs = m.ConfirmedNs
+	r.DiskId = m.DiskId
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -495,6 +497,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.IsSettled = m.IsSettled
 	r.RequestCount = m.RequestCount
 	r.NeedsRecovery = m.NeedsRecovery
+	r.Split = m.Split.CloneVT()
 	if rhs := m.MemberIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -682,6 +685,9 @@ func (this *OpenSessionRequest) EqualVT(that *OpenSessionRequest) bool {
 		return false
 	}
 	if this.NewestFormat != that.NewestFormat {
+		return false
+	}
+	if this.ExcludesSplits != that.ExcludesSplits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1276,6 +1282,9 @@ func (this *MetadataHeartbeatRequest) EqualVT(that *MetadataHeartbeatRequest) bo
 	if this.ConfirmedNs != that.ConfirmedNs {
 		return false
 	}
+	if this.DiskId != that.DiskId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1390,6 +1399,9 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		return false
 	}
 	if this.NeedsRecovery != that.NeedsRecovery {
+		return false
+	}
+	if !this.Split.EqualVT(that.Split) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1687,6 +1699,18 @@ func (m *OpenSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExcludesSplits {
+		i--
+		if m.ExcludesSplits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.NewestFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
@@ -2728,6 +2752,14 @@ func (m *MetadataHeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.ConfirmedNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedNs))
 		i--
@@ -3008,6 +3040,18 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Split != nil {
+		size, err := m.Split.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.NeedsRecovery {
 		i--
@@ -3372,6 +3416,9 @@ func (m *OpenSessionRequest) SizeVT() (n int) {
 	}
 	if m.NewestFormat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
+	}
+	if m.ExcludesSplits {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3856,6 +3903,9 @@ func (m *MetadataHeartbeatRequest) SizeVT() (n int) {
 	if m.ConfirmedNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedNs))
 	}
+	if m.DiskId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3949,6 +3999,10 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if m.NeedsRecovery {
 		n += 2
+	}
+	if m.Split != nil {
+		l = m.Split.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4508,6 +4562,26 @@ func (m *OpenSessionRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesSplits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesSplits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7617,6 +7691,16 @@ func (m *MetadataHeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskId", wireType)
+			}
+			m.DiskId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8290,6 +8374,42 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsRecovery = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Split", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Split == nil {
+				m.Split = &SplitProgress{}
+			}
+			if err := m.Split.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -378,8 +378,12 @@ type MetadataLayout struct {
 	ReplicaCount uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// The generation of each group's Raft term at the last recovery, indexed by group id. Usually empty.
 	RecoveredGenerations []uint64 `protobuf:"varint,6,rep,packed,name=recovered_generations,json=recoveredGenerations,proto3" json:"recovered_generations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From format 7: the control leader splits shards while there are fewer.
+	PlannedShardCount uint32 `protobuf:"varint,70,opt,name=planned_shard_count,json=plannedShardCount,proto3" json:"planned_shard_count,omitempty"`
+	// From format 7. Usually absent.
+	Split         *ShardSplit `protobuf:"bytes,71,opt,name=split,proto3" json:"split,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetadataLayout) Reset() {
@@ -450,6 +454,20 @@ func (x *MetadataLayout) GetReplicaCount() uint32 {
 func (x *MetadataLayout) GetRecoveredGenerations() []uint64 {
 	if x != nil {
 		return x.RecoveredGenerations
+	}
+	return nil
+}
+
+func (x *MetadataLayout) GetPlannedShardCount() uint32 {
+	if x != nil {
+		return x.PlannedShardCount
+	}
+	return 0
+}
+
+func (x *MetadataLayout) GetSplit() *ShardSplit {
+	if x != nil {
+		return x.Split
 	}
 	return nil
 }
@@ -542,9 +560,11 @@ func (x *MetadataNode) GetImpairment() string {
 type RaftGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The metadata nodes that are to hold a replica, the preferred leader first.
-	NodeIds       []uint32 `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeIds []uint32 `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// From format 7: the map version that committed the split which created the shard, or 0.
+	CreatedVersion uint64 `protobuf:"varint,70,opt,name=created_version,json=createdVersion,proto3" json:"created_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftGroup) Reset() {
@@ -582,6 +602,13 @@ func (x *RaftGroup) GetNodeIds() []uint32 {
 		return x.NodeIds
 	}
 	return nil
+}
+
+func (x *RaftGroup) GetCreatedVersion() uint64 {
+	if x != nil {
+		return x.CreatedVersion
+	}
+	return 0
 }
 
 type StorageNode struct {
@@ -833,7 +860,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\x1a\x16controlpb/limits.proto\"\xb5\x06\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\x1a\x16controlpb/limits.proto\x1a\x1ccontrolpb/shard_growth.proto\"\xb5\x06\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -865,7 +892,7 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"is_enabled\x18\x01 \x01(\bR\tisEnabled\x12\x19\n" +
 	"\bafter_ns\x18\x02 \x01(\x03R\aafterNs\x12'\n" +
 	"\x0fchanged_version\x18\x03 \x01(\x04R\x0echangedVersion\x120\n" +
-	"\x14min_domain_tolerance\x18\x04 \x01(\rR\x12minDomainTolerance\"\x9b\x02\n" +
+	"\x14min_domain_tolerance\x18\x04 \x01(\rR\x12minDomainTolerance\"\xfd\x02\n" +
 	"\x0eMetadataLayout\x12'\n" +
 	"\x0fchanged_version\x18\x01 \x01(\x04R\x0echangedVersion\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.vulcan.control.MetadataNodeR\x05nodes\x121\n" +
@@ -873,7 +900,9 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\vslot_shards\x18\x04 \x03(\rR\n" +
 	"slotShards\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x123\n" +
-	"\x15recovered_generations\x18\x06 \x03(\x04R\x14recoveredGenerations\"\xc4\x01\n" +
+	"\x15recovered_generations\x18\x06 \x03(\x04R\x14recoveredGenerations\x12.\n" +
+	"\x13planned_shard_count\x18F \x01(\rR\x11plannedShardCount\x120\n" +
+	"\x05split\x18G \x01(\v2\x1a.vulcan.control.ShardSplitR\x05split\"\xc4\x01\n" +
 	"\fMetadataNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -882,9 +911,10 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2\x19.vulcan.control.NodeStateR\x05state\x12\x1e\n" +
 	"\n" +
 	"impairment\x18\x06 \x01(\tR\n" +
-	"impairment\"&\n" +
+	"impairment\"O\n" +
 	"\tRaftGroup\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\xce\x04\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
+	"\x0fcreated_version\x18F \x01(\x04R\x0ecreatedVersion\"\xce\x04\n" +
 	"\vStorageNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -940,22 +970,24 @@ var file_controlpb_map_proto_goTypes = []any{
 	(*StorageNode)(nil),    // 6: vulcan.control.StorageNode
 	(*WeightChange)(nil),   // 7: vulcan.control.WeightChange
 	(*Limit)(nil),          // 8: vulcan.control.Limit
+	(*ShardSplit)(nil),     // 9: vulcan.control.ShardSplit
 }
 var file_controlpb_map_proto_depIdxs = []int32{
-	3, // 0: vulcan.control.ClusterMap.metadata:type_name -> vulcan.control.MetadataLayout
-	6, // 1: vulcan.control.ClusterMap.storage_nodes:type_name -> vulcan.control.StorageNode
-	2, // 2: vulcan.control.ClusterMap.coding:type_name -> vulcan.control.Coding
-	8, // 3: vulcan.control.ClusterMap.limits:type_name -> vulcan.control.Limit
-	4, // 4: vulcan.control.MetadataLayout.nodes:type_name -> vulcan.control.MetadataNode
-	5, // 5: vulcan.control.MetadataLayout.groups:type_name -> vulcan.control.RaftGroup
-	0, // 6: vulcan.control.MetadataNode.state:type_name -> vulcan.control.NodeState
-	0, // 7: vulcan.control.StorageNode.state:type_name -> vulcan.control.NodeState
-	7, // 8: vulcan.control.StorageNode.weights:type_name -> vulcan.control.WeightChange
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: vulcan.control.ClusterMap.metadata:type_name -> vulcan.control.MetadataLayout
+	6,  // 1: vulcan.control.ClusterMap.storage_nodes:type_name -> vulcan.control.StorageNode
+	2,  // 2: vulcan.control.ClusterMap.coding:type_name -> vulcan.control.Coding
+	8,  // 3: vulcan.control.ClusterMap.limits:type_name -> vulcan.control.Limit
+	4,  // 4: vulcan.control.MetadataLayout.nodes:type_name -> vulcan.control.MetadataNode
+	5,  // 5: vulcan.control.MetadataLayout.groups:type_name -> vulcan.control.RaftGroup
+	9,  // 6: vulcan.control.MetadataLayout.split:type_name -> vulcan.control.ShardSplit
+	0,  // 7: vulcan.control.MetadataNode.state:type_name -> vulcan.control.NodeState
+	0,  // 8: vulcan.control.StorageNode.state:type_name -> vulcan.control.NodeState
+	7,  // 9: vulcan.control.StorageNode.weights:type_name -> vulcan.control.WeightChange
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_map_proto_init() }
@@ -964,6 +996,7 @@ func file_controlpb_map_proto_init() {
 		return
 	}
 	file_controlpb_limits_proto_init()
+	file_controlpb_shard_growth_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

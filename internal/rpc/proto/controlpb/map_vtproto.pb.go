@@ -99,6 +99,8 @@ func (m *MetadataLayout) CloneVT() *MetadataLayout {
 	r := new(MetadataLayout)
 	r.ChangedVersion = m.ChangedVersion
 	r.ReplicaCount = m.ReplicaCount
+	r.PlannedShardCount = m.PlannedShardCount
+	r.Split = m.Split.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*MetadataNode, len(rhs))
 		for k, v := range rhs {
@@ -161,6 +163,7 @@ func (m *RaftGroup) CloneVT() *RaftGroup {
 		return (*RaftGroup)(nil)
 	}
 	r := new(RaftGroup)
+	r.CreatedVersion = m.CreatedVersion
 	if rhs := m.NodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -437,6 +440,12 @@ func (this *MetadataLayout) EqualVT(that *MetadataLayout) bool {
 			return false
 		}
 	}
+	if this.PlannedShardCount != that.PlannedShardCount {
+		return false
+	}
+	if !this.Split.EqualVT(that.Split) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -495,6 +504,9 @@ func (this *RaftGroup) EqualVT(that *RaftGroup) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.CreatedVersion != that.CreatedVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -894,6 +906,25 @@ func (m *MetadataLayout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Split != nil {
+		size, err := m.Split.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.PlannedShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlannedShardCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.RecoveredGenerations) > 0 {
 		var pksize2 int
 		for _, num := range m.RecoveredGenerations {
@@ -1071,6 +1102,13 @@ func (m *RaftGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreatedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.NodeIds) > 0 {
 		var pksize2 int
@@ -1449,6 +1487,13 @@ func (m *MetadataLayout) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.PlannedShardCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlannedShardCount))
+	}
+	if m.Split != nil {
+		l = m.Split.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1497,6 +1542,9 @@ func (m *RaftGroup) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.CreatedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2526,6 +2574,61 @@ func (m *MetadataLayout) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredGenerations", wireType)
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlannedShardCount", wireType)
+			}
+			m.PlannedShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlannedShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Split", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Split == nil {
+				m.Split = &ShardSplit{}
+			}
+			if err := m.Split.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2869,6 +2972,25 @@ func (m *RaftGroup) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeIds", wireType)
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedVersion", wireType)
+			}
+			m.CreatedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

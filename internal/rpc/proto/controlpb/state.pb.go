@@ -523,9 +523,11 @@ type SessionRecord struct {
 	// The name and scope of the certificate that opened the session. Empty if it has no scope.
 	Owner string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	// From format 3: OpenSessionRequest.newest_format.
-	NewestFormat  uint32 `protobuf:"varint,6,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewestFormat uint32 `protobuf:"varint,6,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// From format 7: OpenSessionRequest.excludes_splits.
+	ExcludesSplits bool `protobuf:"varint,70,opt,name=excludes_splits,json=excludesSplits,proto3" json:"excludes_splits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SessionRecord) Reset() {
@@ -600,6 +602,13 @@ func (x *SessionRecord) GetNewestFormat() uint32 {
 	return 0
 }
 
+func (x *SessionRecord) GetExcludesSplits() bool {
+	if x != nil {
+		return x.ExcludesSplits
+	}
+	return false
+}
+
 var File_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_controlpb_state_proto_rawDesc = "" +
@@ -636,14 +645,15 @@ const file_controlpb_state_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12-\n" +
 	"\x05cycle\x18\x05 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\x12%\n" +
-	"\x0eadoption_epoch\x18\x06 \x01(\x04R\radoptionEpoch\"\x9f\x01\n" +
+	"\x0eadoption_epoch\x18\x06 \x01(\x04R\radoptionEpoch\"\xc8\x01\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x19\n" +
 	"\bis_ended\x18\x04 \x01(\bR\aisEnded\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12#\n" +
-	"\rnewest_format\x18\x06 \x01(\rR\fnewestFormatB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
+	"\rnewest_format\x18\x06 \x01(\rR\fnewestFormat\x12'\n" +
+	"\x0fexcludes_splits\x18F \x01(\bR\x0eexcludesSplitsB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 
 var (
 	file_controlpb_state_proto_rawDescOnce sync.Once

@@ -241,6 +241,7 @@ func (m *SessionRecord) CloneVT() *SessionRecord {
 	r.IsEnded = m.IsEnded
 	r.Owner = m.Owner
 	r.NewestFormat = m.NewestFormat
+	r.ExcludesSplits = m.ExcludesSplits
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -695,6 +696,9 @@ func (this *SessionRecord) EqualVT(that *SessionRecord) bool {
 		return false
 	}
 	if this.NewestFormat != that.NewestFormat {
+		return false
+	}
+	if this.ExcludesSplits != that.ExcludesSplits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1222,6 +1226,18 @@ func (m *SessionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExcludesSplits {
+		i--
+		if m.ExcludesSplits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.NewestFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
 		i--
@@ -1524,6 +1540,9 @@ func (m *SessionRecord) SizeVT() (n int) {
 	}
 	if m.NewestFormat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
+	}
+	if m.ExcludesSplits {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2752,6 +2771,26 @@ func (m *SessionRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesSplits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesSplits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -192,7 +192,9 @@ type LeaseRequest struct {
 	ReadTimeNs int64 `protobuf:"fixed64,8,opt,name=read_time_ns,json=readTimeNs,proto3" json:"read_time_ns,omitempty"`
 	// Lookup only: asks for leases on these names of the directory too, and on their inodes. The leader ignores those
 	// beyond MaxContentsEntries.
-	FurtherNames  [][]byte `protobuf:"bytes,30,rep,name=further_names,json=furtherNames,proto3" json:"further_names,omitempty"`
+	FurtherNames [][]byte `protobuf:"bytes,30,rep,name=further_names,json=furtherNames,proto3" json:"further_names,omitempty"`
+	// The shard under which the client records the update. After a split, another shard grants and extends nothing.
+	Group         uint32 `protobuf:"varint,14,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,13 @@ func (x *LeaseRequest) GetFurtherNames() [][]byte {
 		return x.FurtherNames
 	}
 	return nil
+}
+
+func (x *LeaseRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
 }
 
 // LeaseUpdate answers a LeaseRequest. The client applies the recalls first.
@@ -545,7 +554,7 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12$\n" +
-	"\x0ekernel_wait_ns\x18\x04 \x01(\x03R\fkernelWaitNs\"\xef\x03\n" +
+	"\x0ekernel_wait_ns\x18\x04 \x01(\x03R\fkernelWaitNs\"\x85\x04\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12B\n" +
 	"\facknowledged\x18\x02 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\facknowledged\x12A\n" +
@@ -557,7 +566,8 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x16includes_popular_names\x18\x0f \x01(\bR\x14includesPopularNames\x12 \n" +
 	"\fread_time_ns\x18\b \x01(\x10R\n" +
 	"readTimeNs\x12#\n" +
-	"\rfurther_names\x18\x1e \x03(\fR\ffurtherNames\"\xd3\x02\n" +
+	"\rfurther_names\x18\x1e \x03(\fR\ffurtherNames\x12\x14\n" +
+	"\x05group\x18\x0e \x01(\rR\x05group\"\xd3\x02\n" +
 	"\vLeaseUpdate\x126\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\x06cursor\x124\n" +
 	"\arecalls\x18\x02 \x03(\v2\x1a.vulcan.namespace.LeaseKeyR\arecalls\x12\x1f\n" +

@@ -77,6 +77,7 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r.MutationCount = m.MutationCount
 	r.IncludesPopularNames = m.IncludesPopularNames
 	r.ReadTimeNs = m.ReadTimeNs
+	r.Group = m.Group
 	if rhs := m.SuspendedKeys; rhs != nil {
 		tmpContainer := make([]*LeaseKey, len(rhs))
 		for k, v := range rhs {
@@ -290,6 +291,9 @@ func (this *LeaseRequest) EqualVT(that *LeaseRequest) bool {
 		return false
 	}
 	if this.ReadTimeNs != that.ReadTimeNs {
+		return false
+	}
+	if this.Group != that.Group {
 		return false
 	}
 	if this.IncludesPopularNames != that.IncludesPopularNames {
@@ -615,6 +619,11 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.Group != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Group))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.ReadTimeNs != 0 {
 		i -= 8
@@ -1000,6 +1009,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.ReadTimeNs != 0 {
 		n += 9
+	}
+	if m.Group != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Group))
 	}
 	if m.IncludesPopularNames {
 		n += 2
@@ -1588,6 +1600,25 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
+			}
+			m.Group = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Group |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IncludesPopularNames", wireType)

@@ -106,7 +106,10 @@ type Command struct {
 	//	*Command_AdvanceHistoryClock
 	//	*Command_RecordAccesses
 	//	*Command_EraseHistory
+	//	*Command_SplitShard
 	Action isCommand_Action `protobuf_oneof:"action"`
+	// Format 7: the ShardRecord.freeze_count under which the proposer serves. With another one, only split_shard applies.
+	FreezeCount uint64 `protobuf:"varint,171,opt,name=freeze_count,json=freezeCount,proto3" json:"freeze_count,omitempty"`
 	// With end_sessions, from format 2: the key at which the previous entry of the
 	// same request stopped.
 	ResumeKey     []byte `protobuf:"bytes,31,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
@@ -336,6 +339,22 @@ func (x *Command) GetEraseHistory() *EraseHistoryRequest {
 	return nil
 }
 
+func (x *Command) GetSplitShard() *SplitCommand {
+	if x != nil {
+		if x, ok := x.Action.(*Command_SplitShard); ok {
+			return x.SplitShard
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFreezeCount() uint64 {
+	if x != nil {
+		return x.FreezeCount
+	}
+	return 0
+}
+
 func (x *Command) GetResumeKey() []byte {
 	if x != nil {
 		return x.ResumeKey
@@ -429,6 +448,11 @@ type Command_EraseHistory struct {
 	EraseHistory *EraseHistoryRequest `protobuf:"bytes,130,opt,name=erase_history,json=eraseHistory,proto3,oneof"`
 }
 
+type Command_SplitShard struct {
+	// Format 7.
+	SplitShard *SplitCommand `protobuf:"bytes,170,opt,name=split_shard,json=splitShard,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Action() {}
 
 func (*Command_Mutation) isCommand_Action() {}
@@ -466,6 +490,8 @@ func (*Command_AdvanceHistoryClock) isCommand_Action() {}
 func (*Command_RecordAccesses) isCommand_Action() {}
 
 func (*Command_EraseHistory) isCommand_Action() {}
+
+func (*Command_SplitShard) isCommand_Action() {}
 
 // RepairTimes lowers the timestamps that a wrong clock wrote in format 1.
 type RepairTimes struct {
@@ -1517,7 +1543,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x1dnamespacepb/access_time.proto\x1a\x17namespacepb/admin.proto\x1a\x18namespacepb/leases.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/erasure.proto\x1a\x15shardpb/records.proto\x1a\x14shardpb/repair.proto\"\x98\n" +
+	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x1dnamespacepb/access_time.proto\x1a\x17namespacepb/admin.proto\x1a\x18namespacepb/leases.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/erasure.proto\x1a\x15shardpb/records.proto\x1a\x14shardpb/repair.proto\x1a\x19shardpb/shard_split.proto\"\xfc\n" +
 	"\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
@@ -1544,7 +1570,10 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x10repair_structure\x18F \x01(\v2$.vulcan.shard.RepairStructureRequestH\x00R\x0frepairStructure\x124\n" +
 	"\x15advance_history_clock\x18P \x01(\bH\x00R\x13advanceHistoryClock\x12R\n" +
 	"\x0frecord_accesses\x18Q \x01(\v2'.vulcan.namespace.ReportAccessesRequestH\x00R\x0erecordAccesses\x12I\n" +
-	"\rerase_history\x18\x82\x01 \x01(\v2!.vulcan.shard.EraseHistoryRequestH\x00R\feraseHistory\x12\x1d\n" +
+	"\rerase_history\x18\x82\x01 \x01(\v2!.vulcan.shard.EraseHistoryRequestH\x00R\feraseHistory\x12>\n" +
+	"\vsplit_shard\x18\xaa\x01 \x01(\v2\x1a.vulcan.shard.SplitCommandH\x00R\n" +
+	"splitShard\x12\"\n" +
+	"\ffreeze_count\x18\xab\x01 \x01(\x04R\vfreezeCount\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x1f \x01(\fR\tresumeKeyB\b\n" +
 	"\x06action\"F\n" +
@@ -1682,15 +1711,16 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*RepairStructureRequest)(nil),            // 25: vulcan.shard.RepairStructureRequest
 	(*namespacepb.ReportAccessesRequest)(nil), // 26: vulcan.namespace.ReportAccessesRequest
 	(*EraseHistoryRequest)(nil),               // 27: vulcan.shard.EraseHistoryRequest
-	(*namespacepb.MutateRequest)(nil),         // 28: vulcan.namespace.MutateRequest
-	(*PreparedStep)(nil),                      // 29: vulcan.shard.PreparedStep
-	(*IntentID)(nil),                          // 30: vulcan.shard.IntentID
-	(*Staging)(nil),                           // 31: vulcan.shard.Staging
-	(*Step)(nil),                              // 32: vulcan.shard.Step
-	(*namespacepb.Caller)(nil),                // 33: vulcan.namespace.Caller
-	(*namespacepb.LeaseRequest)(nil),          // 34: vulcan.namespace.LeaseRequest
-	(*namespacepb.Entry)(nil),                 // 35: vulcan.namespace.Entry
-	(*Decision)(nil),                          // 36: vulcan.shard.Decision
+	(*SplitCommand)(nil),                      // 28: vulcan.shard.SplitCommand
+	(*namespacepb.MutateRequest)(nil),         // 29: vulcan.namespace.MutateRequest
+	(*PreparedStep)(nil),                      // 30: vulcan.shard.PreparedStep
+	(*IntentID)(nil),                          // 31: vulcan.shard.IntentID
+	(*Staging)(nil),                           // 32: vulcan.shard.Staging
+	(*Step)(nil),                              // 33: vulcan.shard.Step
+	(*namespacepb.Caller)(nil),                // 34: vulcan.namespace.Caller
+	(*namespacepb.LeaseRequest)(nil),          // 35: vulcan.namespace.LeaseRequest
+	(*namespacepb.Entry)(nil),                 // 36: vulcan.namespace.Entry
+	(*Decision)(nil),                          // 37: vulcan.shard.Decision
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	3,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
@@ -1710,35 +1740,36 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	25, // 14: vulcan.shard.Command.repair_structure:type_name -> vulcan.shard.RepairStructureRequest
 	26, // 15: vulcan.shard.Command.record_accesses:type_name -> vulcan.namespace.ReportAccessesRequest
 	27, // 16: vulcan.shard.Command.erase_history:type_name -> vulcan.shard.EraseHistoryRequest
-	28, // 17: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
-	19, // 18: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
-	29, // 19: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
-	30, // 20: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
-	31, // 21: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
-	5,  // 22: vulcan.shard.Mutation.split:type_name -> vulcan.shard.SplitDirectory
-	19, // 23: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
-	10, // 24: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
-	10, // 25: vulcan.shard.Decide.further_prepared:type_name -> vulcan.shard.PrepareResponse
-	18, // 26: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
-	19, // 27: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
-	19, // 28: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
-	32, // 29: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
-	33, // 30: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
-	0,  // 31: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
-	10, // 32: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
-	34, // 33: vulcan.shard.PrepareRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	29, // 34: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
-	35, // 35: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
-	36, // 36: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
-	19, // 37: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
-	36, // 38: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
-	19, // 39: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
-	16, // 40: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	28, // 17: vulcan.shard.Command.split_shard:type_name -> vulcan.shard.SplitCommand
+	29, // 18: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
+	19, // 19: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
+	30, // 20: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
+	31, // 21: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
+	32, // 22: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
+	5,  // 23: vulcan.shard.Mutation.split:type_name -> vulcan.shard.SplitDirectory
+	19, // 24: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
+	10, // 25: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
+	10, // 26: vulcan.shard.Decide.further_prepared:type_name -> vulcan.shard.PrepareResponse
+	18, // 27: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
+	19, // 28: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
+	19, // 29: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
+	33, // 30: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
+	34, // 31: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 32: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
+	10, // 33: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
+	35, // 34: vulcan.shard.PrepareRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	30, // 35: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
+	36, // 36: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
+	37, // 37: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
+	19, // 38: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
+	37, // 39: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
+	19, // 40: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
+	16, // 41: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -1749,6 +1780,7 @@ func file_shardpb_commands_proto_init() {
 	file_shardpb_erasure_proto_init()
 	file_shardpb_records_proto_init()
 	file_shardpb_repair_proto_init()
+	file_shardpb_shard_split_proto_init()
 	file_shardpb_commands_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Initialize)(nil),
 		(*Command_Mutation)(nil),
@@ -1769,6 +1801,7 @@ func file_shardpb_commands_proto_init() {
 		(*Command_AdvanceHistoryClock)(nil),
 		(*Command_RecordAccesses)(nil),
 		(*Command_EraseHistory)(nil),
+		(*Command_SplitShard)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

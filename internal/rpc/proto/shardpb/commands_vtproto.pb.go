@@ -28,6 +28,7 @@ func (m *Command) CloneVT() *Command {
 	r := new(Command)
 	r.FormatVersion = m.FormatVersion
 	r.TimeNs = m.TimeNs
+	r.FreezeCount = m.FreezeCount
 	if m.Action != nil {
 		r.Action = m.Action.(interface{ CloneVT() isCommand_Action }).CloneVT()
 	}
@@ -215,6 +216,15 @@ func (m *Command_EraseHistory) CloneVT() isCommand_Action {
 	}
 	r := new(Command_EraseHistory)
 	r.EraseHistory = m.EraseHistory.CloneVT()
+	return r
+}
+
+func (m *Command_SplitShard) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_SplitShard)(nil)
+	}
+	r := new(Command_SplitShard)
+	r.SplitShard = m.SplitShard.CloneVT()
 	return r
 }
 
@@ -623,6 +633,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if string(this.ResumeKey) != string(that.ResumeKey) {
+		return false
+	}
+	if this.FreezeCount != that.FreezeCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1086,6 +1099,31 @@ func (this *Command_EraseHistory) EqualVT(thatIface isCommand_Action) bool {
 		}
 		if q == nil {
 			q = &EraseHistoryRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_SplitShard) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_SplitShard)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SplitShard, that.SplitShard; p != q {
+		if p == nil {
+			p = &SplitCommand{}
+		}
+		if q == nil {
+			q = &SplitCommand{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1687,6 +1725,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.FreezeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreezeCount))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.ResumeKey) > 0 {
 		i -= len(m.ResumeKey)
 		copy(dAtA[i:], m.ResumeKey)
@@ -2073,6 +2118,27 @@ func (m *Command_EraseHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_SplitShard) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SplitShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SplitShard != nil {
+		size, err := m.SplitShard.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -3104,6 +3170,9 @@ func (m *Command) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FreezeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreezeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3326,6 +3395,18 @@ func (m *Command_EraseHistory) SizeVT() (n int) {
 	_ = l
 	if m.EraseHistory != nil {
 		l = m.EraseHistory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_SplitShard) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SplitShard != nil {
+		l = m.SplitShard.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4531,6 +4612,66 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Action = &Command_EraseHistory{EraseHistory: v}
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitShard", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*Command_SplitShard); ok {
+				if err := oneof.SplitShard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SplitCommand{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &Command_SplitShard{SplitShard: v}
+			}
+			iNdEx = postIndex
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezeCount", wireType)
+			}
+			m.FreezeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FreezeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,8 +60,16 @@ type ShardRecord struct {
 	// Format 4: the sequence of the last RepairStructureRequest, and whether it lacked is_complete.
 	RepairSequence uint64 `protobuf:"varint,72,opt,name=repair_sequence,json=repairSequence,proto3" json:"repair_sequence,omitempty"`
 	IsUnderRepair  bool   `protobuf:"varint,73,opt,name=is_under_repair,json=isUnderRepair,proto3" json:"is_under_repair,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Format 7: the number of freezes of this shard and of those from which it was split. Each ends a leader's service.
+	FreezeCount uint64 `protobuf:"varint,170,opt,name=freeze_count,json=freezeCount,proto3" json:"freeze_count,omitempty"`
+	// Format 7: the attempt at a split of this shard, if any.
+	Split *SourceSplit `protobuf:"bytes,171,opt,name=split,proto3" json:"split,omitempty"`
+	// Format 7: added to each log index, because the stored records contain indexes of the source's log.
+	IndexOffset uint64 `protobuf:"varint,172,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
+	// Format 7: the key after which retired items of other shards' slots may remain. Empty if there are none.
+	PruneCursor   []byte `protobuf:"bytes,173,opt,name=prune_cursor,json=pruneCursor,proto3" json:"prune_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -234,6 +242,122 @@ func (x *ShardRecord) GetIsUnderRepair() bool {
 	return false
 }
 
+func (x *ShardRecord) GetFreezeCount() uint64 {
+	if x != nil {
+		return x.FreezeCount
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetSplit() *SourceSplit {
+	if x != nil {
+		return x.Split
+	}
+	return nil
+}
+
+func (x *ShardRecord) GetIndexOffset() uint64 {
+	if x != nil {
+		return x.IndexOffset
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetPruneCursor() []byte {
+	if x != nil {
+		return x.PruneCursor
+	}
+	return nil
+}
+
+// SourceSplit is an attempt to move slots to the shard target.
+type SourceSplit struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Target     uint32                 `protobuf:"varint,1,opt,name=target,proto3" json:"target,omitempty"`
+	SlotBitmap []byte                 `protobuf:"bytes,2,opt,name=slot_bitmap,json=slotBitmap,proto3" json:"slot_bitmap,omitempty"`
+	Attempt    uint64                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The index of the entry that froze the shard, or 0.
+	FreezeIndex uint64 `protobuf:"varint,4,opt,name=freeze_index,json=freezeIndex,proto3" json:"freeze_index,omitempty"`
+	// The target has all keys, and the control group may commit the split.
+	IsPrepared bool `protobuf:"varint,5,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
+	// Set with is_prepared. See MovedUsage.
+	MovedUsage    []*namespacepb.Quota `protobuf:"bytes,6,rep,name=moved_usage,json=movedUsage,proto3" json:"moved_usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceSplit) Reset() {
+	*x = SourceSplit{}
+	mi := &file_shardpb_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceSplit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceSplit) ProtoMessage() {}
+
+func (x *SourceSplit) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceSplit.ProtoReflect.Descriptor instead.
+func (*SourceSplit) Descriptor() ([]byte, []int) {
+	return file_shardpb_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SourceSplit) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *SourceSplit) GetSlotBitmap() []byte {
+	if x != nil {
+		return x.SlotBitmap
+	}
+	return nil
+}
+
+func (x *SourceSplit) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *SourceSplit) GetFreezeIndex() uint64 {
+	if x != nil {
+		return x.FreezeIndex
+	}
+	return 0
+}
+
+func (x *SourceSplit) GetIsPrepared() bool {
+	if x != nil {
+		return x.IsPrepared
+	}
+	return false
+}
+
+func (x *SourceSplit) GetMovedUsage() []*namespacepb.Quota {
+	if x != nil {
+		return x.MovedUsage
+	}
+	return nil
+}
+
 // LongLeases tells a new leader which long leases may exist (N5).
 type LongLeases struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -253,7 +377,7 @@ type LongLeases struct {
 
 func (x *LongLeases) Reset() {
 	*x = LongLeases{}
-	mi := &file_shardpb_records_proto_msgTypes[1]
+	mi := &file_shardpb_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +389,7 @@ func (x *LongLeases) String() string {
 func (*LongLeases) ProtoMessage() {}
 
 func (x *LongLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[1]
+	mi := &file_shardpb_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +402,7 @@ func (x *LongLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongLeases.ProtoReflect.Descriptor instead.
 func (*LongLeases) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{1}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LongLeases) GetStableCtimeNs() int64 {
@@ -326,7 +450,7 @@ type KeyFilter struct {
 
 func (x *KeyFilter) Reset() {
 	*x = KeyFilter{}
-	mi := &file_shardpb_records_proto_msgTypes[2]
+	mi := &file_shardpb_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +462,7 @@ func (x *KeyFilter) String() string {
 func (*KeyFilter) ProtoMessage() {}
 
 func (x *KeyFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[2]
+	mi := &file_shardpb_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +475,7 @@ func (x *KeyFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyFilter.ProtoReflect.Descriptor instead.
 func (*KeyFilter) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{2}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeyFilter) GetHashes() []uint32 {
@@ -374,7 +498,7 @@ type HistoryClock struct {
 
 func (x *HistoryClock) Reset() {
 	*x = HistoryClock{}
-	mi := &file_shardpb_records_proto_msgTypes[3]
+	mi := &file_shardpb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +510,7 @@ func (x *HistoryClock) String() string {
 func (*HistoryClock) ProtoMessage() {}
 
 func (x *HistoryClock) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[3]
+	mi := &file_shardpb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +523,7 @@ func (x *HistoryClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryClock.ProtoReflect.Descriptor instead.
 func (*HistoryClock) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HistoryClock) GetLatestNs() int64 {
@@ -426,7 +550,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_shardpb_records_proto_msgTypes[4]
+	mi := &file_shardpb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +562,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[4]
+	mi := &file_shardpb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +575,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Period) GetStartNs() int64 {
@@ -482,7 +606,7 @@ type SlotRecord struct {
 
 func (x *SlotRecord) Reset() {
 	*x = SlotRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[5]
+	mi := &file_shardpb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +618,7 @@ func (x *SlotRecord) String() string {
 func (*SlotRecord) ProtoMessage() {}
 
 func (x *SlotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[5]
+	mi := &file_shardpb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +631,7 @@ func (x *SlotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRecord.ProtoReflect.Descriptor instead.
 func (*SlotRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SlotRecord) GetLastCounter() uint64 {
@@ -598,7 +722,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[6]
+	mi := &file_shardpb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +734,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[6]
+	mi := &file_shardpb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +747,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InodeRecord) GetAttributes() *namespacepb.Attributes {
@@ -861,7 +985,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[7]
+	mi := &file_shardpb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +997,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[7]
+	mi := &file_shardpb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1010,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VersionRecord) GetNumber() uint64 {
@@ -1030,7 +1154,7 @@ type EditSummary struct {
 
 func (x *EditSummary) Reset() {
 	*x = EditSummary{}
-	mi := &file_shardpb_records_proto_msgTypes[8]
+	mi := &file_shardpb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1166,7 @@ func (x *EditSummary) String() string {
 func (*EditSummary) ProtoMessage() {}
 
 func (x *EditSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[8]
+	mi := &file_shardpb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1179,7 @@ func (x *EditSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditSummary.ProtoReflect.Descriptor instead.
 func (*EditSummary) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EditSummary) GetBaseVersion() uint64 {
@@ -1119,7 +1243,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_shardpb_records_proto_msgTypes[9]
+	mi := &file_shardpb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1255,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[9]
+	mi := &file_shardpb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1268,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Page) GetExtents() []*namespacepb.Extent {
@@ -1176,7 +1300,7 @@ type PageReference struct {
 
 func (x *PageReference) Reset() {
 	*x = PageReference{}
-	mi := &file_shardpb_records_proto_msgTypes[10]
+	mi := &file_shardpb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1312,7 @@ func (x *PageReference) String() string {
 func (*PageReference) ProtoMessage() {}
 
 func (x *PageReference) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[10]
+	mi := &file_shardpb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1325,7 @@ func (x *PageReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageReference.ProtoReflect.Descriptor instead.
 func (*PageReference) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PageReference) GetPage() uint64 {
@@ -1257,7 +1381,7 @@ type EntryRecord struct {
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[11]
+	mi := &file_shardpb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1393,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[11]
+	mi := &file_shardpb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1406,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EntryRecord) GetEntry() *namespacepb.Entry {
@@ -1334,7 +1458,7 @@ type ChannelRecord struct {
 
 func (x *ChannelRecord) Reset() {
 	*x = ChannelRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[12]
+	mi := &file_shardpb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1470,7 @@ func (x *ChannelRecord) String() string {
 func (*ChannelRecord) ProtoMessage() {}
 
 func (x *ChannelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[12]
+	mi := &file_shardpb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1483,7 @@ func (x *ChannelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelRecord.ProtoReflect.Descriptor instead.
 func (*ChannelRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChannelRecord) GetSequence() uint64 {
@@ -1402,7 +1526,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_shardpb_records_proto_msgTypes[13]
+	mi := &file_shardpb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1538,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[13]
+	mi := &file_shardpb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1551,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Failure) GetKind() uint32 {
@@ -1460,7 +1584,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1596,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1609,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HoldRecord) GetVersions() []uint64 {
@@ -1507,7 +1631,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1643,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1656,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockRecord) GetRanges() []*LockRange {
@@ -1560,7 +1684,7 @@ type LockRange struct {
 
 func (x *LockRange) Reset() {
 	*x = LockRange{}
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1696,7 @@ func (x *LockRange) String() string {
 func (*LockRange) ProtoMessage() {}
 
 func (x *LockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1709,7 @@ func (x *LockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRange.ProtoReflect.Descriptor instead.
 func (*LockRange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LockRange) GetStart() uint64 {
@@ -1614,7 +1738,7 @@ type RetirementRecord struct {
 
 func (x *RetirementRecord) Reset() {
 	*x = RetirementRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1750,7 @@ func (x *RetirementRecord) String() string {
 func (*RetirementRecord) ProtoMessage() {}
 
 func (x *RetirementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1763,7 @@ func (x *RetirementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirementRecord.ProtoReflect.Descriptor instead.
 func (*RetirementRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetirementRecord) GetEpoch() uint64 {
@@ -1687,7 +1811,7 @@ type RetiredItem struct {
 
 func (x *RetiredItem) Reset() {
 	*x = RetiredItem{}
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1823,7 @@ func (x *RetiredItem) String() string {
 func (*RetiredItem) ProtoMessage() {}
 
 func (x *RetiredItem) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1836,7 @@ func (x *RetiredItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredItem.ProtoReflect.Descriptor instead.
 func (*RetiredItem) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetiredItem) GetInode() uint64 {
@@ -1786,7 +1910,7 @@ type HistoryBatch struct {
 
 func (x *HistoryBatch) Reset() {
 	*x = HistoryBatch{}
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1922,7 @@ func (x *HistoryBatch) String() string {
 func (*HistoryBatch) ProtoMessage() {}
 
 func (x *HistoryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1935,7 @@ func (x *HistoryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBatch.ProtoReflect.Descriptor instead.
 func (*HistoryBatch) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HistoryBatch) GetEpoch() uint64 {
@@ -1850,7 +1974,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1986,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1999,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Transaction) GetDecider() uint32 {
@@ -1926,7 +2050,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2062,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2075,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Step) GetAction() isStep_Action {
@@ -2107,7 +2231,7 @@ type UpdatePartition struct {
 
 func (x *UpdatePartition) Reset() {
 	*x = UpdatePartition{}
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2243,7 @@ func (x *UpdatePartition) String() string {
 func (*UpdatePartition) ProtoMessage() {}
 
 func (x *UpdatePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2256,7 @@ func (x *UpdatePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePartition.ProtoReflect.Descriptor instead.
 func (*UpdatePartition) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdatePartition) GetPartition() uint64 {
@@ -2214,7 +2338,7 @@ type ReplaceEntry struct {
 
 func (x *ReplaceEntry) Reset() {
 	*x = ReplaceEntry{}
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2350,7 @@ func (x *ReplaceEntry) String() string {
 func (*ReplaceEntry) ProtoMessage() {}
 
 func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2363,7 @@ func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceEntry.ProtoReflect.Descriptor instead.
 func (*ReplaceEntry) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplaceEntry) GetDirectory() uint64 {
@@ -2325,7 +2449,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2461,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2474,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateInode) GetSlot() uint32 {
@@ -2447,7 +2571,7 @@ type MoveDirectory struct {
 
 func (x *MoveDirectory) Reset() {
 	*x = MoveDirectory{}
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2583,7 @@ func (x *MoveDirectory) String() string {
 func (*MoveDirectory) ProtoMessage() {}
 
 func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2596,7 @@ func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectory.ProtoReflect.Descriptor instead.
 func (*MoveDirectory) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveDirectory) GetDirectory() uint64 {
@@ -2510,7 +2634,7 @@ type PreparedStep struct {
 
 func (x *PreparedStep) Reset() {
 	*x = PreparedStep{}
-	mi := &file_shardpb_records_proto_msgTypes[26]
+	mi := &file_shardpb_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2646,7 @@ func (x *PreparedStep) String() string {
 func (*PreparedStep) ProtoMessage() {}
 
 func (x *PreparedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[26]
+	mi := &file_shardpb_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2659,7 @@ func (x *PreparedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedStep.ProtoReflect.Descriptor instead.
 func (*PreparedStep) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{26}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PreparedStep) GetStep() *Step {
@@ -2603,7 +2727,7 @@ type IntentRecord struct {
 
 func (x *IntentRecord) Reset() {
 	*x = IntentRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[27]
+	mi := &file_shardpb_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2739,7 @@ func (x *IntentRecord) String() string {
 func (*IntentRecord) ProtoMessage() {}
 
 func (x *IntentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[27]
+	mi := &file_shardpb_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2752,7 @@ func (x *IntentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentRecord.ProtoReflect.Descriptor instead.
 func (*IntentRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{27}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IntentRecord) GetTransaction() *Transaction {
@@ -2708,7 +2832,7 @@ type TimeChange struct {
 
 func (x *TimeChange) Reset() {
 	*x = TimeChange{}
-	mi := &file_shardpb_records_proto_msgTypes[28]
+	mi := &file_shardpb_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2844,7 @@ func (x *TimeChange) String() string {
 func (*TimeChange) ProtoMessage() {}
 
 func (x *TimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[28]
+	mi := &file_shardpb_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2857,7 @@ func (x *TimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeChange.ProtoReflect.Descriptor instead.
 func (*TimeChange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{28}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TimeChange) GetInode() uint64 {
@@ -2783,7 +2907,7 @@ type MtimeChange struct {
 
 func (x *MtimeChange) Reset() {
 	*x = MtimeChange{}
-	mi := &file_shardpb_records_proto_msgTypes[29]
+	mi := &file_shardpb_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2919,7 @@ func (x *MtimeChange) String() string {
 func (*MtimeChange) ProtoMessage() {}
 
 func (x *MtimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[29]
+	mi := &file_shardpb_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2932,7 @@ func (x *MtimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MtimeChange.ProtoReflect.Descriptor instead.
 func (*MtimeChange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{29}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MtimeChange) GetDirectory() uint64 {
@@ -2848,7 +2972,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_shardpb_records_proto_msgTypes[30]
+	mi := &file_shardpb_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2984,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[30]
+	mi := &file_shardpb_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2997,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{30}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Staging) GetParticipant() uint32 {
@@ -2916,7 +3040,7 @@ type IntentID struct {
 
 func (x *IntentID) Reset() {
 	*x = IntentID{}
-	mi := &file_shardpb_records_proto_msgTypes[31]
+	mi := &file_shardpb_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3052,7 @@ func (x *IntentID) String() string {
 func (*IntentID) ProtoMessage() {}
 
 func (x *IntentID) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[31]
+	mi := &file_shardpb_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3065,7 @@ func (x *IntentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentID.ProtoReflect.Descriptor instead.
 func (*IntentID) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{31}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *IntentID) GetGroup() uint32 {
@@ -2972,7 +3096,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_shardpb_records_proto_msgTypes[32]
+	mi := &file_shardpb_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3108,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[32]
+	mi := &file_shardpb_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3121,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{32}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Decision) GetTransaction() *Transaction {
@@ -3025,7 +3149,7 @@ var File_shardpb_records_proto protoreflect.FileDescriptor
 
 const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x19namespacepb/history.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x16namespacepb/seal.proto\x1a\x17namespacepb/types.proto\"\xf0\x06\n" +
+	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x19namespacepb/history.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x16namespacepb/seal.proto\x1a\x17namespacepb/types.proto\"\x8e\b\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
@@ -3054,7 +3178,21 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x12project_generation\x18F \x01(\x04R\x11projectGeneration\x12.\n" +
 	"\x13inode_counter_floor\x18G \x01(\x04R\x11inodeCounterFloor\x12'\n" +
 	"\x0frepair_sequence\x18H \x01(\x04R\x0erepairSequence\x12&\n" +
-	"\x0fis_under_repair\x18I \x01(\bR\risUnderRepair\"\xde\x01\n" +
+	"\x0fis_under_repair\x18I \x01(\bR\risUnderRepair\x12\"\n" +
+	"\ffreeze_count\x18\xaa\x01 \x01(\x04R\vfreezeCount\x120\n" +
+	"\x05split\x18\xab\x01 \x01(\v2\x19.vulcan.shard.SourceSplitR\x05split\x12\"\n" +
+	"\findex_offset\x18\xac\x01 \x01(\x04R\vindexOffset\x12\"\n" +
+	"\fprune_cursor\x18\xad\x01 \x01(\fR\vpruneCursor\"\xde\x01\n" +
+	"\vSourceSplit\x12\x16\n" +
+	"\x06target\x18\x01 \x01(\rR\x06target\x12\x1f\n" +
+	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
+	"slotBitmap\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12!\n" +
+	"\ffreeze_index\x18\x04 \x01(\x04R\vfreezeIndex\x12\x1f\n" +
+	"\vis_prepared\x18\x05 \x01(\bR\n" +
+	"isPrepared\x128\n" +
+	"\vmoved_usage\x18\x06 \x03(\v2\x17.vulcan.namespace.QuotaR\n" +
+	"movedUsage\"\xde\x01\n" +
 	"\n" +
 	"LongLeases\x12&\n" +
 	"\x0fstable_ctime_ns\x18\x01 \x01(\x10R\rstableCtimeNs\x12\x1f\n" +
@@ -3329,104 +3467,108 @@ func file_shardpb_records_proto_rawDescGZIP() []byte {
 	return file_shardpb_records_proto_rawDescData
 }
 
-var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_shardpb_records_proto_goTypes = []any{
 	(*ShardRecord)(nil),                // 0: vulcan.shard.ShardRecord
-	(*LongLeases)(nil),                 // 1: vulcan.shard.LongLeases
-	(*KeyFilter)(nil),                  // 2: vulcan.shard.KeyFilter
-	(*HistoryClock)(nil),               // 3: vulcan.shard.HistoryClock
-	(*Period)(nil),                     // 4: vulcan.shard.Period
-	(*SlotRecord)(nil),                 // 5: vulcan.shard.SlotRecord
-	(*InodeRecord)(nil),                // 6: vulcan.shard.InodeRecord
-	(*VersionRecord)(nil),              // 7: vulcan.shard.VersionRecord
-	(*EditSummary)(nil),                // 8: vulcan.shard.EditSummary
-	(*Page)(nil),                       // 9: vulcan.shard.Page
-	(*PageReference)(nil),              // 10: vulcan.shard.PageReference
-	(*EntryRecord)(nil),                // 11: vulcan.shard.EntryRecord
-	(*ChannelRecord)(nil),              // 12: vulcan.shard.ChannelRecord
-	(*Failure)(nil),                    // 13: vulcan.shard.Failure
-	(*HoldRecord)(nil),                 // 14: vulcan.shard.HoldRecord
-	(*LockRecord)(nil),                 // 15: vulcan.shard.LockRecord
-	(*LockRange)(nil),                  // 16: vulcan.shard.LockRange
-	(*RetirementRecord)(nil),           // 17: vulcan.shard.RetirementRecord
-	(*RetiredItem)(nil),                // 18: vulcan.shard.RetiredItem
-	(*HistoryBatch)(nil),               // 19: vulcan.shard.HistoryBatch
-	(*Transaction)(nil),                // 20: vulcan.shard.Transaction
-	(*Step)(nil),                       // 21: vulcan.shard.Step
-	(*UpdatePartition)(nil),            // 22: vulcan.shard.UpdatePartition
-	(*ReplaceEntry)(nil),               // 23: vulcan.shard.ReplaceEntry
-	(*CreateInode)(nil),                // 24: vulcan.shard.CreateInode
-	(*MoveDirectory)(nil),              // 25: vulcan.shard.MoveDirectory
-	(*PreparedStep)(nil),               // 26: vulcan.shard.PreparedStep
-	(*IntentRecord)(nil),               // 27: vulcan.shard.IntentRecord
-	(*TimeChange)(nil),                 // 28: vulcan.shard.TimeChange
-	(*MtimeChange)(nil),                // 29: vulcan.shard.MtimeChange
-	(*Staging)(nil),                    // 30: vulcan.shard.Staging
-	(*IntentID)(nil),                   // 31: vulcan.shard.IntentID
-	(*Decision)(nil),                   // 32: vulcan.shard.Decision
-	(*namespacepb.ProjectChange)(nil),  // 33: vulcan.namespace.ProjectChange
-	(*namespacepb.LeaderUptime)(nil),   // 34: vulcan.namespace.LeaderUptime
-	(*namespacepb.Attributes)(nil),     // 35: vulcan.namespace.Attributes
-	(*namespacepb.SealManifest)(nil),   // 36: vulcan.namespace.SealManifest
-	(*namespacepb.Extent)(nil),         // 37: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 38: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 39: vulcan.namespace.MutateResponse
-	(*namespacepb.Remover)(nil),        // 40: vulcan.namespace.Remover
-	(*namespacepb.InodeState)(nil),     // 41: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 42: vulcan.namespace.MutationID
+	(*SourceSplit)(nil),                // 1: vulcan.shard.SourceSplit
+	(*LongLeases)(nil),                 // 2: vulcan.shard.LongLeases
+	(*KeyFilter)(nil),                  // 3: vulcan.shard.KeyFilter
+	(*HistoryClock)(nil),               // 4: vulcan.shard.HistoryClock
+	(*Period)(nil),                     // 5: vulcan.shard.Period
+	(*SlotRecord)(nil),                 // 6: vulcan.shard.SlotRecord
+	(*InodeRecord)(nil),                // 7: vulcan.shard.InodeRecord
+	(*VersionRecord)(nil),              // 8: vulcan.shard.VersionRecord
+	(*EditSummary)(nil),                // 9: vulcan.shard.EditSummary
+	(*Page)(nil),                       // 10: vulcan.shard.Page
+	(*PageReference)(nil),              // 11: vulcan.shard.PageReference
+	(*EntryRecord)(nil),                // 12: vulcan.shard.EntryRecord
+	(*ChannelRecord)(nil),              // 13: vulcan.shard.ChannelRecord
+	(*Failure)(nil),                    // 14: vulcan.shard.Failure
+	(*HoldRecord)(nil),                 // 15: vulcan.shard.HoldRecord
+	(*LockRecord)(nil),                 // 16: vulcan.shard.LockRecord
+	(*LockRange)(nil),                  // 17: vulcan.shard.LockRange
+	(*RetirementRecord)(nil),           // 18: vulcan.shard.RetirementRecord
+	(*RetiredItem)(nil),                // 19: vulcan.shard.RetiredItem
+	(*HistoryBatch)(nil),               // 20: vulcan.shard.HistoryBatch
+	(*Transaction)(nil),                // 21: vulcan.shard.Transaction
+	(*Step)(nil),                       // 22: vulcan.shard.Step
+	(*UpdatePartition)(nil),            // 23: vulcan.shard.UpdatePartition
+	(*ReplaceEntry)(nil),               // 24: vulcan.shard.ReplaceEntry
+	(*CreateInode)(nil),                // 25: vulcan.shard.CreateInode
+	(*MoveDirectory)(nil),              // 26: vulcan.shard.MoveDirectory
+	(*PreparedStep)(nil),               // 27: vulcan.shard.PreparedStep
+	(*IntentRecord)(nil),               // 28: vulcan.shard.IntentRecord
+	(*TimeChange)(nil),                 // 29: vulcan.shard.TimeChange
+	(*MtimeChange)(nil),                // 30: vulcan.shard.MtimeChange
+	(*Staging)(nil),                    // 31: vulcan.shard.Staging
+	(*IntentID)(nil),                   // 32: vulcan.shard.IntentID
+	(*Decision)(nil),                   // 33: vulcan.shard.Decision
+	(*namespacepb.ProjectChange)(nil),  // 34: vulcan.namespace.ProjectChange
+	(*namespacepb.LeaderUptime)(nil),   // 35: vulcan.namespace.LeaderUptime
+	(*namespacepb.Quota)(nil),          // 36: vulcan.namespace.Quota
+	(*namespacepb.Attributes)(nil),     // 37: vulcan.namespace.Attributes
+	(*namespacepb.SealManifest)(nil),   // 38: vulcan.namespace.SealManifest
+	(*namespacepb.Extent)(nil),         // 39: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 40: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 41: vulcan.namespace.MutateResponse
+	(*namespacepb.Remover)(nil),        // 42: vulcan.namespace.Remover
+	(*namespacepb.InodeState)(nil),     // 43: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 44: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	33, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
-	34, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
-	1,  // 2: vulcan.shard.ShardRecord.long_leases:type_name -> vulcan.shard.LongLeases
-	2,  // 3: vulcan.shard.LongLeases.stable_keys:type_name -> vulcan.shard.KeyFilter
-	4,  // 4: vulcan.shard.HistoryClock.repeated_periods:type_name -> vulcan.shard.Period
-	35, // 5: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
-	20, // 6: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
-	20, // 7: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
-	7,  // 8: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
-	20, // 9: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
-	20, // 10: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
-	20, // 11: vulcan.shard.InodeRecord.mtime_intents:type_name -> vulcan.shard.Transaction
-	36, // 12: vulcan.shard.InodeRecord.seal_manifest:type_name -> vulcan.namespace.SealManifest
-	20, // 13: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
-	9,  // 14: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	8,  // 15: vulcan.shard.VersionRecord.draft_edits:type_name -> vulcan.shard.EditSummary
-	37, // 16: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
-	10, // 17: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	38, // 18: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
-	20, // 19: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	39, // 20: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
-	13, // 21: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
-	20, // 22: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
-	16, // 23: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
-	18, // 24: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
-	18, // 25: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
-	23, // 26: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
-	24, // 27: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	38, // 28: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
-	25, // 29: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	22, // 30: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
-	38, // 31: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	38, // 32: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	40, // 33: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
-	21, // 34: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	41, // 35: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	13, // 36: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	20, // 37: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	26, // 38: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	30, // 39: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	42, // 40: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	29, // 41: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
-	28, // 42: vulcan.shard.IntentRecord.time_changes:type_name -> vulcan.shard.TimeChange
-	30, // 43: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
-	20, // 44: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	31, // 45: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	34, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
+	35, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
+	2,  // 2: vulcan.shard.ShardRecord.long_leases:type_name -> vulcan.shard.LongLeases
+	1,  // 3: vulcan.shard.ShardRecord.split:type_name -> vulcan.shard.SourceSplit
+	36, // 4: vulcan.shard.SourceSplit.moved_usage:type_name -> vulcan.namespace.Quota
+	3,  // 5: vulcan.shard.LongLeases.stable_keys:type_name -> vulcan.shard.KeyFilter
+	5,  // 6: vulcan.shard.HistoryClock.repeated_periods:type_name -> vulcan.shard.Period
+	37, // 7: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	21, // 8: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
+	21, // 9: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
+	8,  // 10: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
+	21, // 11: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
+	21, // 12: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
+	21, // 13: vulcan.shard.InodeRecord.mtime_intents:type_name -> vulcan.shard.Transaction
+	38, // 14: vulcan.shard.InodeRecord.seal_manifest:type_name -> vulcan.namespace.SealManifest
+	21, // 15: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
+	10, // 16: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
+	9,  // 17: vulcan.shard.VersionRecord.draft_edits:type_name -> vulcan.shard.EditSummary
+	39, // 18: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	11, // 19: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
+	40, // 20: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	21, // 21: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
+	41, // 22: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	14, // 23: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
+	21, // 24: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
+	17, // 25: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
+	19, // 26: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
+	19, // 27: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
+	24, // 28: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
+	25, // 29: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
+	40, // 30: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	26, // 31: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	23, // 32: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
+	40, // 33: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	40, // 34: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	42, // 35: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
+	22, // 36: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	43, // 37: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	14, // 38: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	21, // 39: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	27, // 40: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	31, // 41: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	44, // 42: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	30, // 43: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
+	29, // 44: vulcan.shard.IntentRecord.time_changes:type_name -> vulcan.shard.TimeChange
+	31, // 45: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
+	21, // 46: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	32, // 47: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
@@ -3434,8 +3576,8 @@ func file_shardpb_records_proto_init() {
 	if File_shardpb_records_proto != nil {
 		return
 	}
-	file_shardpb_records_proto_msgTypes[7].OneofWrappers = []any{}
-	file_shardpb_records_proto_msgTypes[21].OneofWrappers = []any{
+	file_shardpb_records_proto_msgTypes[8].OneofWrappers = []any{}
+	file_shardpb_records_proto_msgTypes[22].OneofWrappers = []any{
 		(*Step_ReplaceEntry)(nil),
 		(*Step_CreateInode)(nil),
 		(*Step_AddLink)(nil),
@@ -3445,14 +3587,14 @@ func file_shardpb_records_proto_init() {
 		(*Step_CheckOwner)(nil),
 		(*Step_UpdatePartition)(nil),
 	}
-	file_shardpb_records_proto_msgTypes[26].OneofWrappers = []any{}
+	file_shardpb_records_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_records_proto_rawDesc), len(file_shardpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
