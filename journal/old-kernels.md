@@ -50,13 +50,3 @@ handler for the request. So the mount can neither save at `syncfs` nor fail it.
   begins after the write has returned keeps a short read from lowering the size, so only the last request of a call starts one.
 - Letting the second open join a later mapping was not built. Its first write would have to read the opener's `/proc/PID/maps`, which
   takes the exec lock, while the kernel holds an inode lock that a close during `execve` needs.
-
-## Open: LMDB creation on 6.1
-
-`TestLocks/LMDBCreationExcludesWaitingMount` failed in one of two full guest runs: the waiter got its read lock instead of
-`ENOLCK`. It passed 24 of 24 runs alone. The failing guest had `preempt=full`.
-
-Unconfirmed hypothesis: the creator's mapped store of the magic was not saved when it downgraded its lock.
-`writeBackMappings` skips a view without cached pages, and before 6.16 the eviction after `ftruncate` can end while the
-page's writeback is in flight. `hasMagic` reads only saved bytes. If so, the save must use `ListUnreleased` and drain
-those pages, as `releasePages` does, and other saves of mapped stores have the same race.

@@ -25,8 +25,21 @@ The mount must give both the same reply, and then cannot act before that load. B
 
 So the load can be neither corrected nor refused. Only the read can be refused, which would fail the first run, a correct program.
 
-`FUSE_DIRECT_IO_ALLOW_MMAP` removes step 1 from Linux 6.6. A read then caches nothing. It is a second code path for some kernels, which
-[one-inode-one-byte-sequence](../one-inode-one-byte-sequence.md) has removed. A shared directory has no such page on any kernel.
+### From Linux 6.6
 
-**Checked** by a second model against `fuse_file_mmap` and `fuse_readpages_end` of both kernels. The proof holds for Linux 6.1. From 6.6 the
-remaining case follows from the decision to keep one code path, and is not impossible.
+`FUSE_DIRECT_IO_ALLOW_MMAP` gives the reply to OPEN a second choice, with which a read caches nothing. That choice loses data in a third run, which is
+equal to the other two up to the OPEN. One thread calls `pread` with the mapping as its buffer. Another calls `pwrite` on the same descriptor, for other bytes of that page.
+
+5. `fuse_direct_io` takes a reference to the buffer's page in `fuse_get_user_pages`, and only later queues the READ. The thread can be preempted in between.
+6. For the `pwrite`, `fuse_direct_io` itself calls `invalidate_inode_pages2_range` before it sends any request. That function ignores references, so the page leaves the cache and the mapping.
+7. The reply to the READ is copied into the dropped page, and `pread` succeeds. `set_page_dirty_lock` in `fuse_release_user_pages` cannot write back a page without a file.
+8. The mount sees a complete WRITE and then a READ, which names no buffer. A thread that writes and then reads into its heap sends the same requests, so the mount cannot refuse them.
+
+Release 0.5.0 made that choice. On Linux 7.3 it lost 212 of 2,000 such reads. A buffered open and a local disk lost none, because they copy through the page table.
+
+The third choice, `FOPEN_PASSTHROUGH` of Linux 6.9, sends the calls to a backing file. For a local file the mount sees no read or write, so it
+can neither enforce a quota, a cap or a lost lock, nor fetch blocks on demand. A backing file on a FUSE mount has the first two choices again.
+
+So each reply to OPEN gives some correct program a wrong result. The buffered one loses no data. A shared directory has no such page on any kernel.
+
+**Checked** by a second model against `fuse_file_mmap` and `fuse_readpages_end` of both kernels, for steps 1 to 4.

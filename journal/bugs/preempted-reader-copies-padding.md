@@ -7,15 +7,16 @@
   size. A reader that was preempted between those steps kept the evicted page, while later writes filled its replacement and raised the size.
 - **Fix.** While the last page has padding, a child's `fsync` writes the pages back and evicts none. The same loop then had no wrong read
   in 41,000 writes on 6.1 and 6.12, and ran two to three times as fast. All guests now use `preempt=full`.
-- **Remains.** The last page is still evicted if it is stale, or by a `SEEK_HOLE` or `SEEK_DATA` that finds a hole.
+- **Seeks.** `SEEK_HOLE` and `SEEK_DATA` hold the inode's lock, which that `fsync` needs. They evict the other pages, and report a cached
+  last page with padding as data, which POSIX allows (`TestOwnMapping/SeekKeepsAPaddedLastPage`). An earlier proof called this impossible.
+- **Remains.** The last page is still evicted if it is stale.
 
 ## Proof of impossibility
 
 It concerns a mapped last page that must be evicted.
 
 1. A page becomes stale when another kernel inode or mount changes its bytes. A mapped one can have stores at any instant, so
-   `FUSE_NOTIFY_STORE` would race with them, and only `invalidate_inode_pages2_range` unmaps it. An `LSEEK` holds the inode's lock, which
-   `fsync` needs, and before Linux 6.16 `sync_file_range` does not wait for the mount. So it has only that call too.
+   `FUSE_NOTIFY_STORE` would race with them, and only `invalidate_inode_pages2_range` unmaps it.
 2. That function ignores references. A reader between `filemap_get_pages` and `i_size_read` has one, has sent no request, and is runnable, so
    `/proc` does not show its call.
 3. The mount has no way to write to the evicted page, or to learn when its last reference ends. It could only refuse every later extension.

@@ -1,6 +1,8 @@
 package posix
 
 import (
+	"errors"
+	"io"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -13,7 +15,7 @@ import (
 // TestOwnMapping checks that the calls of an open agree with its own mapping.
 func TestOwnMapping(t *testing.T) {
 	runCases(t, startCluster(t),
-		testSeekFindsStoresInAHole, testLoadPublishesNoWrite,
+		testSeekFindsStoresInAHole, testSeekKeepsAPaddedLastPage, testLoadPublishesNoWrite,
 		testWriteBeforeAMappingWithoutRequests, testRewriterWithAMappingKeepsItsVersion,
 		testFaultRepeatsNoTruncation, testMappingThatWouldMissStoresFaults, testSaveKeepsOwnStore,
 		testMappingBesideAnIndependentWriterIsRefused, testMappingShowsOwnEarlierWrite)
@@ -34,6 +36,33 @@ func testSeekFindsStoresInAHole(t *testing.T, f fixture) {
 		require.NoError(t, err, name)
 		require.EqualValues(t, expected, actual, name)
 	}
+}
+
+// A pipe keeps a reference to the page, as a preempted reader does. So it shows a later write only without an eviction.
+func testSeekKeepsAPaddedLastPage(t *testing.T, f fixture) {
+	const lastPageOffset, size = mebibyte, mebibyte + 2
+	file := openFile(t, f.a+"/file", os.O_RDWR|os.O_CREATE)
+	require.NoError(t, file.Truncate(size))
+	mapping := mapFile(t, file, size, unix.PROT_READ|unix.PROT_WRITE)
+	mapping[lastPageOffset] = 'S'
+	pipeReader, pipeWriter, err := os.Pipe()
+	require.NoError(t, err)
+	defer pipeReader.Close()
+	_, err = unix.Splice(int(file.Fd()), new(int64(lastPageOffset)), int(pipeWriter.Fd()), nil, 2, 0)
+	require.NoError(t, errors.Join(err, pipeWriter.Close()))
+
+	seekOffset := func(start int64, whence int) int {
+		offset, err := file.Seek(start, whence)
+		require.NoError(t, err)
+		return int(offset)
+	}
+	require.Equal(t, 0, seekOffset(0, unix.SEEK_HOLE))
+	require.Equal(t, lastPageOffset, seekOffset(0, unix.SEEK_DATA))
+	require.Equal(t, size, seekOffset(lastPageOffset, unix.SEEK_HOLE))
+	writeStringAt(t, file, "W", lastPageOffset+1)
+	spliced, err := io.ReadAll(pipeReader)
+	require.NoError(t, err)
+	require.Equal(t, "SW", string(spliced))
 }
 
 func testWriteBeforeAMappingWithoutRequests(t *testing.T, f fixture) {

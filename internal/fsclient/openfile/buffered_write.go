@@ -107,7 +107,9 @@ func (v *View) repairPages(ctx context.Context) (firstErr error) {
 
 // waitForEviction returns once done is closed, or no call can read the outdated pages for another reason.
 func (r pageRepair) waitForEviction(done <-chan struct{}) error {
-	for range mappingSizeTimeout / repairTimeout {
+	ctx, cancel := r.view.file.deadlocks.withTimeout(context.Background())
+	defer cancel()
+	for ctx.Err() == nil {
 		select {
 		case <-done:
 			return nil
@@ -153,64 +155,12 @@ func startTask(task func()) (done <-chan struct{}) {
 	return finished
 }
 
-// invalidateCopyPages evicts the pages from offset on. The kernel's lock of the inode costs a call of a child process,
+// invalidateCopyPages is evictPages. The kernel's lock of the inode costs a call of a child process,
 // so it is taken only where repairPages would be too late: a store can follow a write that has not returned, and a
 // reader can keep a last page whose padding a write fills. The eviction after an append at an outdated size must not
 // wait for that append; see recordCachedAppend.
-func (v *View) invalidateCopyPages(ctx context.Context, offset int64) {
-	v.evictPages(ctx, toPages(offset, namespacepb.MaxFileSize), evaluate(v.file, func() bool {
+func (v *View) invalidateCopyPages(ctx context.Context, pages filedata.Range) {
+	v.evictPages(ctx, pages, evaluate(v.file, func() bool {
 		return v.mapping.isBuffered && v.mapping.copy.hasStores || v.mayHavePaddingLocked()
 	}))
-}
-
-// waitForQueuedWritebacks returns once the stores of the mappings that have ended are in their working copies. Before
-// Linux 6.16, munmap returns before the kernel has even sent them.
-func (f *File) waitForQueuedWritebacks(ctx context.Context) {
-	if !f.isUnmapAsynchronous() {
-		return
-	}
-	for _, v := range evaluate(f, func() []*View { return slices.Clone(f.views) }) {
-		if !evaluate(f, func() bool { return v.mapping.lock != nil }) {
-			continue
-		}
-		if isMapped, _ := f.findWritableMapping(evaluate(f, v.listPossibleMappersLocked)...); !isMapped {
-			f.table.cache.WaitForWriteback(ctx, v.ID)
-		}
-	}
-}
-
-// writeBackMappings makes the kernel send the dirty pages that show w, and reports whether w may be mapped.
-func (w *workingCopy) writeBackMappings(ctx context.Context) (mayBeMapped bool) {
-	views := evaluate(w.file, func() (views []*View) {
-		for _, v := range w.file.views {
-			if v.mapping.copy == w && v.mapping.isBuffered {
-				if mayBeMapped = true; len(v.pages.ListCached(toPages(0, namespacepb.MaxFileSize))) > 0 {
-					views = append(views, v)
-				}
-			}
-		}
-		return views
-	})
-	for _, v := range views {
-		if !v.writeBackWithoutEviction(ctx) {
-			v.invalidateCopyPages(ctx, 0)
-		}
-	}
-	return mayBeMapped
-}
-
-// writeBackWithoutEviction keeps a padded last page, because a reader may have taken it and not yet loaded the size.
-// Later writes must then fill that same page; see last_page.go. It reports whether it has written back all pages.
-func (v *View) writeBackWithoutEviction(ctx context.Context) bool {
-	if !evaluate(v.file, v.mayHavePaddingLocked) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, mappingSizeTimeout)
-	defer cancel()
-	return v.file.table.cache.WaitForWriteback(ctx, v.ID)
-}
-
-// mayHavePaddingLocked reports whether buffered writes can extend the last page of v.
-func (v *View) mayHavePaddingLocked() bool {
-	return v.mapping.isBuffered && v.mapping.acceptsOpens && v.mapping.copy.status.Size%pageBytes != 0
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -102,25 +101,29 @@ func (h *Handle) acquirePages(ctx context.Context, pages filedata.Range) error {
 		sibling := siblings[index]
 		unreleased := sibling.pages.ListUnreleased(pages)[0]
 		f.mu.Unlock()
-		result := make(chan error, 1)
-		go func() { result <- sibling.releasePages(context.Background(), unreleased) }()
-		select {
-		case err := <-result:
-			if err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(mappingSizeTimeout):
-			return sibling.newPageTimeoutError(unreleased)
+		if err := sibling.releasePagesWithTimeout(ctx, unreleased); err != nil {
+			return err
 		}
 		f.mu.Lock()
 	}
 }
 
+func (v *View) releasePagesWithTimeout(ctx context.Context, pages filedata.Range) error {
+	waitCtx, cancel := v.file.deadlocks.withTimeout(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- v.releasePages(context.Background(), pages) }()
+	select {
+	case err := <-result:
+		return err
+	case <-waitCtx.Done():
+		return cmp.Or(ctx.Err(), v.newPageTimeoutError(pages))
+	}
+}
+
 func (v *View) newPageTimeoutError(pages filedata.Range) error {
 	return fmt.Errorf("another open of inode %d did not release the page at offset %d within %v; %s: %w",
-		v.file.number, pages.Start, mappingSizeTimeout, sharedDirectoryAdvice, syscall.EIO)
+		v.file.number, pages.Start, deadlockTimeout, sharedDirectoryAdvice, syscall.EIO)
 }
 
 // writeBackSiblings gives the working copy of h the stores to pages in its other views, for a request that has locked
