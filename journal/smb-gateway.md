@@ -71,3 +71,14 @@ So a durable handle always lets its client cache, which has two effects.
   Hence the systemd drop-in.
 - That a read-only handle with direct I/O does not depend on the kernel's size. `sendfile`, `splice` and `copy_file_range`
   stopped at the old size of a file that had grown.
+
+## Test results of release 0.5.0
+
+`go test ./test/gateway` uses a Go SMB client and a scoped certificate, and runs no systemd. No Windows client has been tested.
+
+With the packaged settings, 135 of 236 smbtorture tests pass on a mount and 137 on ext4. They are the `smb2` suites `compound`, `connect`,
+`create`, `delete-on-close-perms`, `dir`, `durable-open`, `durable-v2-open`, `getinfo`, `ioctl`, `lock`, `mkdir`, `read`, `rename`, `rw`,
+`setinfo`, `sharemode` and `timestamps`. With oplocks enabled, 35 of the 38 tests of durable handles pass on a mount and 36 on ext4.
+
+Two `timestamps` tests pass only on ext4, because Vulcan clamps times after the year 2262. So does `durable-open.alloc-size`, which expects
+allocation in units of 4 KiB.

@@ -52,3 +52,18 @@ the next start, would close that gap, but would make one machine's disk a part o
 ## Wrong guess
 
 That pipelined writes already shared saves, and that uploads were the serial part. The count of commits showed otherwise.
+
+## The rate of release 0.5.0
+
+`go test ./test/gateway -run '^$' -bench Ingest -benchtime 1x` sends and verifies 256 MiB. Each file has its own signed connection,
+with eight 1 MiB writes in flight. The client, Samba and the whole cluster shared one disk and 32 cores.
+Medians and ranges of three runs, in MB/s:
+
+| Files | Samba on ext4 | Gateway | Ratio | Mount without Samba |
+| --- | --- | --- | --- | --- |
+| 1 | 220 (204-228) | 73 (66-78) | 33% | 121 (114-125) |
+| 4 | 862 (842-913) | 230 (218-232) | 27% | 353 (327-359) |
+
+Small writes are much slower, because each waits for a save. Serial 64 KiB writes reached 5 to 8 MB/s on a loaded machine, and 32 MiB of them
+occupied 266 MiB on the storage nodes directly afterward, where three copies need 96 MiB. The mount joins small blocks into larger ones,
+and the replaced blocks remain until their versions leave the history and garbage collection runs.
