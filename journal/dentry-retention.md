@@ -102,10 +102,29 @@ A mount that follows the scan needs a descriptor, or a `mount` call that has alr
 it has an open file or directory below it, or if a call that keeps a reference has passed through it (`mayGetMounts`).
 
 At first it moved at every rename. With one open file, 40 renames a second and 4 threads in `stat`, 2 of 700 calls then gave `ESTALE`, because the kernel
-repeats a walk only once, and calls took up to 2 s. Dropping the dentry only in the repeated walk still gave `ESTALE`, and once `ENOMEM`. So a directory
-without mounts or working directories moves at most once a minute, after which 6,700 calls beside 2,150 renames gave no such error.
-A mount that is attached during a further rename in that minute can still be detached, and no proof covers that. The scans alone make those
-calls 10 to 40 times slower than in 0.5.0 on a machine with a busy process table.
+repeats a walk only once, and calls took up to 2 s. Dropping the dentry only in the repeated walk still gave `ESTALE`, and once `ENOMEM`. A directory
+without mounts or working directories then moved at most once a minute, which left a further rename unprotected. Now:
+
+- Its first rename in a minute moves it to its new path. A further one moves it to a hidden name, which needs no search and cannot wait for a restored name.
+- The mount knows a call's second walk (`restartedCalls`), and never gives it another `ESTALE` for such a directory. Without that, 1 of 138 opens failed beside 70 exchanges a second.
+- If the new name gets another node first, the old one is displaced. A later mount through its descriptor used to be invisible at the new name. Each LOOKUP of
+  that name now reads the caller's mount table, and moves the displaced node if it has mounts. That is impossible if the new node has mounts too, and is not done if it is a working directory.
+
+### The cost of scans
+
+A scan took 28 ms with 700 processes at a load average of 80, and one LOOKUP made up to six. Every mount and working directory needs a reference, and the kernel gives
+none without a request, so each directory node now records such requests on and below it (`directoryUse`). A node without any needs no scan, and concurrent requests share one.
+Calls in 4 s by 4 threads beside about 70 renames a second, on 5 busy cores:
+
+| Calls | 0.5.0 | Before | After |
+| --- | --: | --: | --: |
+| `stat` | 9,418 | 578 | 6,036 |
+| `stat`, beside exchanges | 7,566 | 248 | 6,944 |
+| `stat`, with one file kept open | 6,786 | 516 | 6,010 |
+| `open` and `close` | 6,280 | 556 | 236 |
+
+Reusing a scan while the mount's own table is unchanged would cover the last row. It was not built, because a descriptor that was opened through `/proc/PID/root` can be
+mounted in another namespace.
 
 A scan could also miss a mount during a move: it compares paths, and the kernel changes them at an unknown time after the reply. That is the likely cause of
 the mount that vanished above. Now a move records whether it has mounts, and every scan that overlaps it counts them at both paths (`mayHideMounts`).
@@ -122,3 +141,16 @@ This covers a mount that is attached during a LOOKUP of the old name by a call t
 
 A second model checked the last two proofs against Linux 6.12. They hold, with one qualification. A child process could hold the inode lock that
 `do_lock_mount` needs from the scan until `d_invalidate`. That protects only one dentry, so it would take a blocked process for every remembered name below the directory.
+
+So those two proofs are strict only at a bounded cost, and we found no strict one. The error that would replace the race is `ENOMEM` for every denied `O_PATH` open of a directory
+with an open file below it, and `EINTR` for `mkdir` of the former name of any such directory. The second breaks a common step: one machine renames `run`, and another, which still reads its log, creates `run` again.
+
+### Proof of impossibility for a second walk and for a LOOKUP that overlaps a move
+
+1. `do_filp_open`, `filename_lookup` and the callers of `retry_estale` repeat a walk once. If the name has been renamed again by then, a reply with the old node followed by `ESTALE` ends the call with that error,
+   and `ENOMEM` and `EINTR` end it too. So the true result needs `d_invalidate`.
+2. `lookup_fast` finds a dentry without a lock, and can be preempted for any time before it sends its LOOKUP. After a move, a LOOKUP of the old name may therefore belong to the moved dentry or to none, and both
+   requests are equal. A reply with the old node makes `d_splice_alias` move the dentry back in the second case. The true result runs `d_invalidate` in the first.
+3. No request follows `d_invalidate`, which can be delayed for any time after the reply. A walk that had passed the name before the rename can get its descriptor, and mount on it, in that time.
+
+In each case only an error for the call keeps a mount that follows the scan. The mount gives one if the scan finds a mount. The qualification above applies here too.

@@ -41,3 +41,5 @@ The proof thus excludes a right answer at a bounded cost. The only bounded error
 jobs of a mount in its own PID namespace.
 
 A second model checked this against Linux 6.12. It holds as a bound on cost. A lease on the contents of P would cover one `..`, but not `../..`.
+
+No strict proof exists, because the reads of step 3 would give the right answer. The case stays open for their cost.

@@ -15,6 +15,9 @@ func TestDirectoryMovedByAnotherMount(t *testing.T) {
 		testBindMountSurvivesRenamesBesideLookups,
 		testMountThroughAnOldDescriptorSurvivesARename,
 		testDescriptorOfARenamedDirectoryStaysAMountTarget,
+		testDescriptorStaysAMountTargetAfterRepeatedRenames,
+		testMountThroughADescriptorAppearsAtTheNewName,
+		testRepeatedRenamesOfAnOpenDirectoryFailNoLookup,
 		testParentOfAMovedWorkingDirectory,
 		testParentAfterACallThatEndsAtTheFormerParent,
 		testParentInOpenat2,
@@ -91,6 +94,58 @@ assert not os.path.exists(sys.argv[1] + "/old")
 assert ctypes.CDLL(None).mount(b".", b"/proc/self/fd/%d" % descriptor, None, MS_BIND, None) == 0
 assert os.path.exists(sys.argv[1] + "/new/target/marker")`)
 	}
+}
+
+// mountThroughDescriptorScript runs a script, mounts on its descriptor, and expects that mount in the directory "new".
+const mountThroughDescriptorScript = `
+import ctypes, os, sys
+MS_BIND = 4096
+local, remote = sys.argv[1:3]
+os.makedirs(local + "/old/target"); os.mkdir(local + "/parent"); open("marker", "w").close()
+descriptor = os.open(local + "/old/target", os.O_RDONLY)
+exec(sys.argv[3])
+assert ctypes.CDLL(None).mount(b".", b"/proc/self/fd/%d" % descriptor, None, MS_BIND, None) == 0
+assert os.path.exists(f"{local}/{new}/target/marker")`
+
+func testDescriptorStaysAMountTargetAfterRepeatedRenames(t *testing.T, f fixture) {
+	runInMountNamespace(t, t.TempDir(), `python3 -c "$3" "$1" "$2" "$4"`, f.a, f.b, mountThroughDescriptorScript, `
+for old, new in ("old", "second"), ("second", "third"), ("third", "parent/fourth"):
+    os.rename(f"{remote}/{old}", f"{remote}/{new}")
+    assert not os.path.exists(f"{local}/{old}")`)
+}
+
+func testMountThroughADescriptorAppearsAtTheNewName(t *testing.T, f fixture) {
+	for _, name := range []string{"new", "parent/new"} {
+		f := newFixture(t, f.Cluster)
+		runInMountNamespace(t, t.TempDir(), `python3 -c "$3" "$1" "$2" "$4"`, f.a, f.b, mountThroughDescriptorScript, `
+new = "`+name+`"
+os.rename(f"{remote}/old", f"{remote}/{new}")
+assert os.path.exists(f"{local}/{new}/target")`)
+	}
+}
+
+// The kernel repeats a path walk only once, so a call must not depend on two moves.
+func testRepeatedRenamesOfAnOpenDirectoryFailNoLookup(t *testing.T, f fixture) {
+	runShell(t, f.a, `mkdir -p first/child; touch first/child/file; python3 -Ic "$2" "$1"`, f.b, `
+import concurrent.futures, contextlib, os, sys, threading
+stopped = threading.Event()
+def open_files():
+    descriptors = []
+    while not stopped.is_set():
+        for name in "first", "second":
+            with contextlib.suppress(FileNotFoundError):
+                descriptors.append(os.open(name + "/child/file", os.O_RDONLY))
+        while len(descriptors) > 2:
+            os.close(descriptors.pop(0))
+with concurrent.futures.ThreadPoolExecutor(4) as pool:
+    readers = [pool.submit(open_files) for _ in range(4)]
+    try:
+        for old, new in [("first", "second"), ("second", "first")] * 150:
+            os.rename(f"{sys.argv[1]}/{old}", f"{sys.argv[1]}/{new}")
+    finally:
+        stopped.set()
+    for reader in readers:
+        reader.result()`)
 }
 
 // moveWorkingDirectoryScript moves the shell's working directory from old to new through the mount $1.

@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -27,7 +28,9 @@ type deferredError struct {
 
 // canDeferError reports whether the caller, which is in call, certainly sends a request before it uses the
 // directory at a dentry key.
-func (fs *fileSystem) canDeferError(header *fuse.InHeader, call systemcall.Call, at dentryKey) bool {
+func (fs *fileSystem) canDeferError(
+	header *fuse.InHeader, call systemcall.Call, at dentryKey, requestTime time.Time,
+) bool {
 	if n := fs.directoryNodes.get(at); n != nil && n.sealed.Load() != nil {
 		return false // A cached entry below it needs no request.
 	}
@@ -38,7 +41,8 @@ func (fs *fileSystem) canDeferError(header *fuse.InHeader, call systemcall.Call,
 	// At a mount point the walk leaves this file system. /proc/PID/root leads into the user's other namespaces.
 	isOwnProcess := func(process threadID) bool { return procfs.IsOwnedBy(process, header.Uid) }
 	return !slices.Contains(procfs.ListOwnMountPoints(device, threadID(header.Pid)), at.getPath()) &&
-		!slices.Contains(procfs.ScanMounts(device, isOwnProcess).MountPoints, at.getPath())
+		(!fs.hasMounts(at, requestTime) ||
+			!slices.Contains(procfs.ScanMounts(device, isOwnProcess).MountPoints, at.getPath()))
 }
 
 // deferError answers a LOOKUP by call with directory, and makes the call's requests for it fail with status.

@@ -48,13 +48,9 @@ func (fs *fileSystem) selectDirectoryNode(i *inode, at dentryKey) *kernelNode {
 
 // setDentryKey records where the kernel has the directory n. The caller holds inode.mu.
 func (fs *fileSystem) setDentryKey(n *kernelNode, at dentryKey) {
-	hasMoved := n.dentryKey.Swap(&at) != nil
-	if hasMoved && n.inode.use.mayBeEntered.Load() {
-		n.recordEntering()
-	}
-	if hasMoved && n.inode.use.mayBeMountTarget.Load() {
-		n.recordMountTarget()
-	}
+	n.dentryKey.Store(&at)
+	n.isDisplaced.Store(false)
+	at.parent.recordUse(n.use.Load())
 	at.parent.hasSubdirectory.Store(true)
 	fs.directoryNodes.replace(at, n)
 }
@@ -73,6 +69,12 @@ func (n *kernelNode) listAncestry() []*kernelNode {
 // mirrorRename moves directory nodes as the kernel moves their dentries.
 func (fs *fileSystem) mirrorRename(source, destination dentryKey, isExchange bool) {
 	moved, replaced := fs.directoryNodes.get(source), fs.directoryNodes.get(destination)
+	if moved == nil { // The file may be open, or a mount point.
+		destination.parent.recordUse(source.parent.use.Load() &^ useEntered)
+	}
+	if replaced == nil && isExchange {
+		source.parent.recordUse(destination.parent.use.Load() &^ useEntered)
+	}
 	fs.directoryNodes.remove(source)
 	fs.directoryNodes.remove(destination)
 	fs.moveNode(moved, destination)

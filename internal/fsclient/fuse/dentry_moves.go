@@ -19,6 +19,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/mountpoint"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -42,6 +44,15 @@ const (
 
 // moveEndName is the name in the root directory that moveScript looks up last.
 var moveEndName = aliasPrefix + "move-end"
+
+// moveDestination is where a move puts a dentry.
+type moveDestination bool
+
+const (
+	toCurrentPath moveDestination = false
+	// toHiddenName only frees the former name. findMovedNode completes the move once the directory has mounts.
+	toHiddenName moveDestination = true
+)
 
 // dentryMove is the move of the dentry of node from a former dentry key.
 type dentryMove struct {
@@ -75,6 +86,21 @@ type dentryMoves struct {
 	// helpers has the running child processes. lastHelperRequestID is the id of their latest LOOKUP.
 	helpers             table[threadID, moveHelper]
 	lastHelperRequestID atomic.Uint64
+	// restartedCalls has the calls that have got ESTALE for a move, until their second path walk ends.
+	restartedCalls table[threadID, *systemcall.Call]
+}
+
+// canRestartWalk reports whether ESTALE makes the kernel repeat the path walk of call, which it does only once.
+func (m *dentryMoves) canRestartWalk(thread threadID, call systemcall.Call) bool {
+	restarted := m.restartedCalls.get(thread)
+	return restarted == nil || *restarted != call
+}
+
+// finishWalk notes that a path walk of thread has ended.
+func (m *dentryMoves) finishWalk(thread threadID) {
+	if m.restartedCalls.get(thread) != nil {
+		m.restartedCalls.remove(thread)
+	}
 }
 
 func (m *dentryMoves) findMove(former dentryKey) *dentryMove {
@@ -161,6 +187,11 @@ func (m *dentryMoves) mayHideMounts(at dentryKey, scanTime time.Time) bool {
 }
 
 func (m *dentryMoves) removeExpired(now time.Time) {
+	for thread, call := range m.restartedCalls.All {
+		if procfs.HasExited(thread) {
+			m.restartedCalls.removeValue(thread, call)
+		}
+	}
 	for former, move := range m.byFormerKey.All {
 		if now.Sub(move.startTime) > moveRetention {
 			m.byFormerKey.removeValue(former, move)
@@ -219,9 +250,11 @@ func (m *dentryMoves) isMovingThrough(directory *kernelNode, path string) bool {
 	return false
 }
 
-// startMove begins to move the dentry of directory from former to its current path, unless that is in progress.
-func (fs *fileSystem) startMove(directory *kernelNode, former dentryKey) *dentryMove {
-	hasMounts := fs.hasMounts(former)
+// startMove begins to move the dentry of directory from former to destination, unless a move is in progress.
+func (fs *fileSystem) startMove(
+	directory *kernelNode, former dentryKey, destination moveDestination, requestTime time.Time,
+) *dentryMove {
+	hasMounts := destination == toCurrentPath && fs.hasMounts(former, requestTime)
 	fs.moves.mu.Lock()
 	defer fs.moves.mu.Unlock()
 	move := &dentryMove{node: directory, startTime: time.Now(), hasMounts: hasMounts, finished: make(chan struct{})}
@@ -237,7 +270,7 @@ func (fs *fileSystem) startMove(directory *kernelNode, former dentryKey) *dentry
 		defer close(move.finished)
 		ctx, cancel := context.WithTimeout(fs.requests.Context(), moveTimeout)
 		defer cancel()
-		if move.err = fs.moveDentry(ctx, move, former); move.err != nil {
+		if move.err = fs.moveDentry(ctx, move, former, destination); move.err != nil {
 			fs.options.Logger.Warn("cannot give a renamed directory its new path in the kernel",
 				"former_path", former.getPath(), "error", move.err)
 		}
@@ -247,8 +280,13 @@ func (fs *fileSystem) startMove(directory *kernelNode, former dentryKey) *dentry
 	return move
 }
 
-func (fs *fileSystem) moveDentry(ctx context.Context, move *dentryMove, former dentryKey) error {
+func (fs *fileSystem) moveDentry(
+	ctx context.Context, move *dentryMove, former dentryKey, destination moveDestination,
+) error {
 	directory, hidden := move.node, dentryKey{former.parent, getHiddenName(move.node)}
+	if destination == toHiddenName && fs.runMoveHelper(ctx, directory, hidden.getPath()) == nil {
+		return nil
+	}
 	hasHiddenName := false
 	for attempt := 1; ; attempt++ {
 		path, err := fs.readDirectoryPath(ctx, directory.inode.number)
@@ -258,7 +296,7 @@ func (fs *fileSystem) moveDentry(ctx context.Context, move *dentryMove, former d
 			}
 		}
 		// A hidden name frees the former one, as two exchanged directories need, and one without a path on this mount.
-		if !hasHiddenName && former != hidden && fs.hasMounts(former) &&
+		if !hasHiddenName && former != hidden && fs.hasMounts(former, time.Now()) &&
 			fs.runMoveHelper(ctx, directory, hidden.getPath()) == nil {
 			hasHiddenName = true
 			move.endRequestID.Store(fs.moves.lastHelperRequestID.Load())

@@ -30,18 +30,19 @@ func (fs *fileSystem) keepDentry(
 		return status
 	}
 	fs.requests.EnsureReader()
+	now := time.Now()
 	isUnused := sync.OnceValue(func() bool {
 		// A mount that cannot see its caller cannot see the mounts of other jobs either.
 		return header.Pid != 0 &&
 			(directory == nil || !fs.listWorkingDirectories(directory)[uint64(directory.inode.number)]) &&
-			!fs.hasMounts(at) && !fs.moves.findMove(at).mayFollow(header.Unique)
+			!fs.hasMounts(at, now) && !fs.moves.findMove(at).mayFollow(header.Unique)
 	})
 	// A deferred denial can reveal that the directory exists.
 	if status == fuse.EACCES && (directory == nil || !fs.hasWorkingDirectory(directory)) && isUnused() {
 		return status
 	}
 	call := systemcall.Wait(int(header.Pid))
-	if directory != nil && fs.canDeferError(header, call, at) {
+	if directory != nil && fs.canDeferError(header, call, at, now) {
 		return fs.deferError(header, call, directory, status, out)
 	}
 	if isUnused() {
@@ -68,33 +69,44 @@ func (fs *fileSystem) moveDisplacedDirectory(
 	if readErr != nil && !errors.Is(readErr, syscall.ENOENT) {
 		return fuse.OK, false
 	}
+	replyAfterNewMove := func(directory *kernelNode, destination moveDestination) (fuse.Status, bool) {
+		move := fs.startMove(directory, at, destination, ctx.startTime)
+		return fs.replyAfterMove(ctx, header, at, move, ctx.startTime, out)
+	}
 	current := ids.Inode(state.GetAttributes().GetInode())
-	if directory := fs.directoryNodes.get(at); directory != nil && directory.inode.number != current {
+	if directory := fs.directoryNodes.get(at); directory != nil && directory.inode.number != current &&
+		fs.getUse(directory) != 0 {
 		fs.requests.EnsureReader()
 		_, err := fs.readParent(ctx, directory.inode.number)
 		switch {
 		case errors.Is(err, syscall.ENOENT): // A local rmdir detaches the mounts of other namespaces too.
 		case err != nil:
 			return fs.toStatus(err), true
-		case fs.hasMounts(at) || fs.hasWorkingDirectory(directory) ||
-			!fs.moves.hasRecentMove(directory.inode.number) && fs.mayGetMounts(directory) &&
-				canOutlastMove(systemcall.Wait(int(ctx.thread)), at.name):
-			return fs.replyAfterMove(ctx, header, at, fs.startMove(directory, at), ctx.startTime, out)
+		case fs.hasWorkingDirectory(directory) || fs.hasMounts(at, ctx.startTime):
+			return replyAfterNewMove(directory, toCurrentPath)
+		case fs.mayGetMounts(directory) && fs.canOutlastMove(ctx.thread, at.name):
+			// A directory that is renamed repeatedly would need a move for each rename, and its callers a walk.
+			if fs.moves.hasRecentMove(directory.inode.number) {
+				return replyAfterNewMove(directory, toHiddenName)
+			}
+			return replyAfterNewMove(directory, toCurrentPath)
 		}
 	}
 	switch move := fs.moves.findMove(at); {
 	case move == nil || move.node.inode.number == current:
 	case move.mayFollow(ctx.id): // The request may revalidate the dentry that has moved since.
 		return fs.replyAfterMove(ctx, header, at, move, ctx.startTime, out)
-	case move.hasFailed() && fs.hasMounts(at):
-		return fs.replyAfterMove(ctx, header, at, fs.startMove(move.node, at), ctx.startTime, out)
+	case move.hasFailed() && fs.hasMounts(at, ctx.startTime):
+		return replyAfterNewMove(move.node, toCurrentPath)
 	}
 	return fuse.OK, false
 }
 
-// canOutlastMove reports whether call can wait for the move of the directory name, and then be made to walk again.
-func canOutlastMove(call systemcall.Call, name string) bool {
-	return !call.MayLockParentOf(name) && call.NeedsRequestToSucceed() && !call.MayEndAtDirectory(name)
+// canOutlastMove reports whether thread can wait for the move of the directory name, and then be made to walk again.
+func (fs *fileSystem) canOutlastMove(thread threadID, name string) bool {
+	call := systemcall.Wait(int(thread))
+	return !call.MayLockParentOf(name) && call.NeedsRequestToSucceed() && !call.MayEndAtDirectory(name) &&
+		fs.moves.canRestartWalk(thread, call)
 }
 
 // findMoveDuringLookup returns the move that has changed the name of a LOOKUP, and the dentry key that its caller
@@ -133,11 +145,12 @@ func (fs *fileSystem) replyAfterMove(
 ) (_ fuse.Status, isAnswered bool) {
 	call := systemcall.Wait(int(ctx.thread))
 	canWait := !call.MayLockParentOf(at.name) && fs.moves.findHelperNode(ctx.thread) == nil
-	hasMounts := fs.hasMounts(at) || fs.hasMounts(*move.node.dentryKey.Load())
+	hasMounts := fs.hasMounts(at, ctx.startTime) || fs.hasMounts(*move.node.dentryKey.Load(), ctx.startTime)
 	canDefer := func() bool {
-		return !call.MayEndAtDirectory(at.name) && fs.canDeferError(header, call, *move.node.dentryKey.Load())
+		return !call.MayEndAtDirectory(at.name) &&
+			fs.canDeferError(header, call, *move.node.dentryKey.Load(), ctx.startTime)
 	}
-	if !hasMounts && (!canWait || !canDefer()) {
+	if !hasMounts && (!canWait || !fs.moves.canRestartWalk(ctx.thread, call) || !canDefer()) {
 		return fuse.OK, false
 	}
 	blocked := at
@@ -146,6 +159,7 @@ func (fs *fileSystem) replyAfterMove(
 	}
 	// ESTALE makes the kernel repeat the path walk. A later LOOKUP that got the node could move the dentry back.
 	if canWait && fs.moves.waitForSuccess(ctx, move, blocked) && move.certainlyFollows(lookupTime) && canDefer() {
+		fs.moves.restartedCalls.replace(ctx.thread, &call)
 		return fs.deferError(header, call, move.node, fuse.Status(syscall.ESTALE), out), true
 	}
 	if hasMounts && (move.hasFailed() || move.followsFailure) { // A program may repeat its call forever after EINTR.
@@ -158,32 +172,48 @@ func (fs *fileSystem) replyAfterMove(
 
 // findMovedNode returns the node of the directory number that the kernel must move to a dentry key, or nil.
 func (fs *fileSystem) findMovedNode(thread threadID, number ids.Inode, at dentryKey) *kernelNode {
-	known := fs.directoryNodes.get(at)
+	known, now := fs.directoryNodes.get(at), time.Now()
 	isKnown := known != nil && known.inode.number == number
-	if n := fs.moves.findHelperNode(thread); n != nil && n != known && n.inode.number == number &&
-		(!isKnown || !fs.hasMounts(at) && !fs.hasWorkingDirectory(known)) {
+	canReplaceKnown := func() bool { return !isKnown || !fs.hasMounts(at, now) && !fs.hasWorkingDirectory(known) }
+	if n := fs.moves.findHelperNode(thread); n != nil && n != known && n.inode.number == number && canReplaceKnown() {
 		return n
 	}
-	if isKnown {
+	i := fs.inodes.get(number)
+	if i == nil || isKnown && !i.hasDisplacedNode.Load() {
 		return nil
 	}
+	hasDisplacedNode := false
 	for _, n := range slices.Backward(fs.listNodes(number)) {
 		former := n.dentryKey.Load()
 		// The kernel cannot move a directory below itself.
-		if former == nil || *former == at || fs.directoryNodes.get(*former) != n ||
+		if former == nil || *former == at || fs.directoryNodes.get(*former) != n || fs.getUse(n) == 0 ||
 			slices.Contains(at.parent.listAncestry(), n) {
 			continue
 		}
 		fs.requests.EnsureReader()
-		if fs.hasMounts(*former) {
-			fs.startMove(n, *former) // It confirms the kernel's move, or repeats it.
+		isDisplaced := n.isDisplaced.Load()
+		if isKnown && !isDisplaced {
+			continue
+		}
+		// A displaced node has had its scan, but a mount through a descriptor may have followed.
+		if isDisplaced && fs.seesMounts(thread, *former) && canReplaceKnown() ||
+			!isDisplaced && fs.hasMounts(*former, now) {
+			fs.startMove(n, *former, toCurrentPath, now) // It confirms the kernel's move, or repeats it.
 			return n
 		}
 		// A move to another parent fails with ESTALE if the caller holds the rename lock.
-		if fs.hasWorkingDirectory(n) &&
+		if !isKnown && fs.hasWorkingDirectory(n) &&
 			(former.parent == at.parent || !systemcall.Wait(int(thread)).MayLockParentOf(at.name)) {
 			return n
 		}
+		if isDisplaced || fs.mayGetMounts(n) {
+			n.isDisplaced.Store(true)
+			i.hasDisplacedNode.Store(true)
+			hasDisplacedNode = true
+		}
+	}
+	if isKnown && !hasDisplacedNode {
+		i.hasDisplacedNode.Store(false)
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func (d *descent) mayLeaveThroughParent() bool {
 // extendTo returns the descent after a LOOKUP that has found directory under name.
 func (d descent) extendTo(directory *kernelNode, name string, now time.Time) descent {
 	if d.call.MayKeepReference() {
-		directory.recordMountTarget()
+		directory.recordUse(useUntracked)
 	}
 	d.end, d.endName, d.endTime = directory.id, name, now
 	d.depth++

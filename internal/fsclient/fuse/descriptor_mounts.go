@@ -43,12 +43,13 @@ func (fs *fileSystem) recordOpener(n *kernelNode, thread threadID) {
 // isCovered reports whether something is mounted on dentry, in any visible mount namespace.
 func (fs *fileSystem) isCovered(dentry fileDentry) bool {
 	// A copy of a namespace inherits its mounts without a request, so only hasMounts finds those.
+	scan := fs.mountScanner.lastScan.Load()
 	mayBeCovered := len(dentry.namespaces) > 0 || dentry.hasUnlistedOpeners ||
 		procfs.IsOwnMountPointName(dentry.name) ||
 		slices.ContainsFunc(dentry.openers, func(opener openerNamespace) bool {
-			return fs.lastMountScan.Load().MayHaveMounted(opener.MountNamespace, opener.openTime, dentry.name)
+			return scan.MayHaveMounted(opener.MountNamespace, opener.openTime, dentry.name)
 		})
-	return mayBeCovered && fs.hasMounts(dentry.dentryKey)
+	return mayBeCovered && fs.hasMounts(dentry.dentryKey, time.Now())
 }
 
 // moveFileDentry mirrors the kernel's rename of a dentry of the regular file n.

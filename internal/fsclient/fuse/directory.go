@@ -78,6 +78,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 		return fs.toStatus(err)
 	}
 	out.Fh = fs.lastID.Add(1)
+	n.recordUse(useOpened)
 	fs.directoryHandles.add(out.Fh, &directoryHandle{node: n})
 	return fuse.OK
 }

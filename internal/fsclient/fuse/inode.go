@@ -21,7 +21,8 @@ type inode struct {
 	// lastRename is this mount's last rename into or out of a directory. lastCreate is
 	// its last successful CREATE there, unless that opened an existing file.
 	lastRename, lastCreate eventTime
-	use                    directoryUse
+	// hasDisplacedNode is set while a directory may have a node with isDisplaced.
+	hasDisplacedNode atomic.Bool
 	// dataReads and stateReads are the latest series of each kind in a directory, or nil.
 	dataReads, stateReads atomic.Pointer[siblingReads]
 

@@ -34,7 +34,8 @@ func (d *dispatcher) tryLeasedLookup(request requestloop.Request, canInspect boo
 	nameBytes := request[unsafe.Sizeof(*header) : len(request)-1]
 	at := dentryKey{fs.nodes.get(nodeID(header.NodeId)), unsafe.String(unsafe.SliceData(nameBytes), len(nameBytes))}
 	directory, now := fs.directoryNodes.get(at), time.Now()
-	if directory == nil || directory.inode.lastRename.isRecent(now) || at.parent.sealed.Load() != nil {
+	if directory == nil || directory.inode.lastRename.isRecent(now) || at.parent.sealed.Load() != nil ||
+		directory.inode.hasDisplacedNode.Load() {
 		return false
 	}
 	storedKey := directory.dentryKey.Load()

@@ -56,6 +56,9 @@ func (fs *fileSystem) lookUpName(
 	if status, isAnswered := fs.moveDisplacedDirectory(ctx, header, at, read.state, err, out); isAnswered {
 		return status
 	}
+	if err != nil || read.state.Attributes.GetType() == syscall.S_IFREG {
+		fs.moves.finishWalk(ctx.thread)
+	}
 	switch {
 	case err == nil && read.state.IsDirectory():
 		err = cmp.Or(fs.checkSearchBeforeDot(ctx, header, at, read.state.Attributes),
@@ -77,6 +80,11 @@ func (fs *fileSystem) lookUpName(
 			caller = fs.getCaller(header) // For checkSpecialFileLookup.
 		}
 	}
+	if state.Attributes.GetType() == syscall.S_IFLNK {
+		at.parent.recordUse(classifyUse(fs.getCall(ctx.thread, descent, at), syscall.S_IFLNK))
+	} else if !state.IsDirectory() {
+		at.parent.recordUse(classifyUse(call, state.Attributes.GetType()))
+	}
 	if call.IsLink() {
 		fs.refreshHelperDirectory(ctx)
 	} else if call.MayLink() && state.Attributes.GetType() == syscall.S_IFREG && fs.fileHandles.size.Load() > 0 {
@@ -90,7 +98,6 @@ func (fs *fileSystem) lookUpName(
 	}
 	n := fs.nodes.get(nodeID(out.NodeId))
 	if n.view != nil && call.MayKeepReference() {
-		at.parent.recordMountTarget()
 		fs.recordOpener(n, ctx.thread)
 	}
 	if read.sealed != nil {

@@ -34,6 +34,10 @@ type kernelNode struct {
 	dentryKey atomic.Pointer[dentryKey]
 	// sealed is set if the node was reached in a sealed tree. A directory keeps that seal for good.
 	sealed atomic.Pointer[sealedtree.Node]
+	// use is the directoryUse of a directory.
+	use atomic.Uint32
+	// isDisplaced is set if a directory has got another node at its new name, while this one can get mounts.
+	isDisplaced atomic.Bool
 	// hasSubdirectory is set once ".." can lead to the node.
 	hasSubdirectory atomic.Bool
 	isOverlayLayer  atomic.Bool

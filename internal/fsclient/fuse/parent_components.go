@@ -71,7 +71,7 @@ func (fs *fileSystem) listStartNodes(start procfs.WalkStart) []*kernelNode {
 // checkWorkingDirectory is checkParentComponents for a call with unknown paths. It assumes that the caller has
 // reached the node from its working directory, whenever that is possible.
 func (fs *fileSystem) checkWorkingDirectory(ctx *requestContext) error {
-	if ctx.thread == 0 || !ctx.node.inode.use.mayBeEntered.Load() && !fs.options.KernelPermissions {
+	if ctx.thread == 0 || fs.getUse(ctx.node)&useEntered == 0 {
 		return nil
 	}
 	tracked := fs.threads.get(ctx.thread)
@@ -139,7 +139,7 @@ func (fs *fileSystem) checkAncestry(ctx context.Context, ancestry []*kernelNode,
 		return nil
 	}
 	for _, n := range moved {
-		if move := fs.startMove(n, *n.dentryKey.Load()); maxWait > 0 {
+		if move := fs.startMove(n, *n.dentryKey.Load(), toCurrentPath, time.Now()); maxWait > 0 {
 			waitContext, cancel := context.WithTimeout(ctx, maxWait)
 			fs.moves.waitForSuccess(waitContext, move, dentryKey{}) // A failure gives the next walk ESTALE too.
 			cancel()

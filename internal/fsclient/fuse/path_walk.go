@@ -13,6 +13,7 @@ func (fs *fileSystem) beginPathRequest(header *fuse.InHeader) (*requestContext, 
 	case opcodeLookup, requestloop.OpcodeUnlink, requestloop.OpcodeRmdir, requestloop.OpcodeRename,
 		requestloop.OpcodeRename2: // Lookup checks the path to a name.
 	default:
+		fs.moves.finishWalk(ctx.thread)
 		if _, err := fs.checkParentComponents(ctx, ""); err != nil {
 			return ctx, n, err
 		}

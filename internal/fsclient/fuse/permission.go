@@ -169,7 +169,7 @@ func (fs *fileSystem) Access(_ <-chan struct{}, input *fuse.AccessIn) fuse.Statu
 	access := namespacepb.Access(input.Mask)
 	if n.inode.isDirectory() {
 		if access == namespacepb.AccessExecute {
-			n.recordEntering()
+			n.recordUse(useEntered)
 		}
 		if n.sealed.Load() != nil {
 			return fs.toStatus(fs.checkSealedDirectory(ctx, &input.InHeader, n, access))

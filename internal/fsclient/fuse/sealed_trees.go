@@ -46,6 +46,7 @@ func (fs *fileSystem) markSealedRoot(n *kernelNode, out *fuse.EntryOut) {
 	}
 	if n.sealed.Load() == nil {
 		fs.hasSealedNodes.Store(true)
+		n.recordUse(useOpened)
 		n.sealed.Store(sealedtree.NewRoot(fsclient.SealCalls{Client: fs.client}, attributes))
 	}
 	if !attributes.IsSplit() {
@@ -65,7 +66,7 @@ func (fs *fileSystem) checkUnsealKeepsMounts(at dentryKey, state metaclient.Stat
 	if n.inode.file.Observe(state); !n.hasEndedSeal() {
 		return nil
 	}
-	if fs.requests.EnsureReader(); !fs.hasMounts(at) {
+	if fs.requests.EnsureReader(); !fs.hasMounts(at, time.Now()) {
 		return nil
 	}
 	fs.options.Logger.Warn("a lookup of an unsealed tree fails with ENOMEM, because it would detach the mounts "+

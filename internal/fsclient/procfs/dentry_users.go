@@ -77,6 +77,11 @@ func ListMountTables(isSelected func(ThreadID) bool) map[ThreadID][]*mountinfo.I
 
 // ListOwnMountPoints is ScanMounts for the mount namespace of thread.
 func ListOwnMountPoints(device uint64, thread ThreadID) []string {
+	if SharesMountNamespace(thread) {
+		if table := readOwnMountTable(); table != nil {
+			return selectMountPoints(table.mounts, device)
+		}
+	}
 	return selectMountPoints(readMounts(thread), device)
 }
 

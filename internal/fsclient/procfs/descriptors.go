@@ -39,9 +39,14 @@ func runScan(scan func() bool) bool {
 
 // hasProcess reports whether isSelected accepts a visible process.
 func hasProcess(isSelected func(ThreadID) bool) bool {
-	entries, _ := os.ReadDir("/proc")
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		process := parseStatusField([]byte(entry.Name()), "")
+	directory, err := os.Open("/proc")
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(0) // An error leaves the names that precede it.
+	return slices.ContainsFunc(names, func(name string) bool {
+		process := parseStatusField([]byte(name), "")
 		return process != 0 && isSelected(process)
 	})
 }

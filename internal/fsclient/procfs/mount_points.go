@@ -8,11 +8,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// mountPoints caches the last components of the mount points in the process's mount namespace.
-var mountPoints struct {
+// mountTable has the mounts of the process's mount namespace, and the last components of their mount points.
+type mountTable struct {
+	mounts []*mountinfo.Info
+	names  map[string]bool
+}
+
+// ownMountTable caches the result of readOwnMountTable.
+var ownMountTable struct {
 	sync.Mutex
-	// names is nil if the mount table has to be read.
-	names map[string]bool
+	table *mountTable
 }
 
 // openMountTable returns a descriptor for which poll reports POLLPRI once after each change of the mount
@@ -28,25 +33,31 @@ func MayBeMountPoint(thread ThreadID, name string) bool {
 
 // IsOwnMountPointName is MayBeMountPoint for this process.
 func IsOwnMountPointName(name string) bool {
+	table := readOwnMountTable()
+	return table == nil || table.names[name]
+}
+
+// readOwnMountTable returns nil if the table is unreadable.
+func readOwnMountTable() *mountTable {
 	descriptor, err := openMountTable()
 	if err != nil {
-		return true
+		return nil
 	}
-	mountPoints.Lock()
-	defer mountPoints.Unlock()
+	ownMountTable.Lock()
+	defer ownMountTable.Unlock()
 	eventCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLPRI}}, 0)
-	if err != nil || eventCount > 0 || mountPoints.names == nil {
-		mountPoints.names = nil
+	if err != nil || eventCount > 0 || ownMountTable.table == nil {
+		ownMountTable.table = nil
 		mounts, err := mountinfo.GetMounts(nil)
 		if err != nil {
-			return true
+			return nil
 		}
-		mountPoints.names = make(map[string]bool, len(mounts))
+		ownMountTable.table = &mountTable{mounts, make(map[string]bool, len(mounts))}
 		for _, mount := range mounts {
-			mountPoints.names[filepath.Base(mount.Mountpoint)] = true
+			ownMountTable.table.names[filepath.Base(mount.Mountpoint)] = true
 		}
 	}
-	return mountPoints.names[name]
+	return ownMountTable.table
 }
 
 // ListMountPointsByDevice returns the mount points of fileSystemType in the mount namespace of thread.

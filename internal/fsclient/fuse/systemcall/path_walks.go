@@ -34,6 +34,8 @@ type walkSignature struct {
 
 var (
 	walkSignatures = make(map[uint64]walkSignature)
+	// createCalls has creat, if the architecture has it.
+	createCalls = make(map[uint64]bool)
 	// referenceCalls can use a directory without a request for it. openat2 has its flags in memory.
 	referenceCalls = map[uint64]walkSignature{
 		unix.SYS_OPENAT2:           {changesEntry, []int{1}, true},
@@ -121,15 +123,21 @@ func (c Call) NeedsRequestToSucceed() bool {
 	if c.number == unix.SYS_STATX {
 		return c.registers[2]&unix.AT_STATX_DONT_SYNC == 0 && c.registers[3]&unix.STATX_BASIC_STATS != 0
 	}
-	_, isKnown := walkSignatures[c.number]
-	return isKnown && !c.MayKeepReference()
+	return !c.MayKeepReference()
 }
 
 // MayKeepReference reports whether the call may keep what it looks up without an open request, as O_PATH does.
 func (c Call) MayKeepReference() bool {
 	_, isReferenceCall := referenceCalls[c.number]
+	_, isKnown := walkSignatures[c.number]
 	flags, _ := c.GetOpenFlags()
-	return isReferenceCall || flags&unix.O_PATH != 0 || c.HasUnknownPaths()
+	return isReferenceCall || !isKnown || flags&unix.O_PATH != 0 || c.HasUnknownPaths()
+}
+
+// OpensFile reports whether the call can open what it looks up. It may be false if MayKeepReference is true.
+func (c Call) OpensFile() bool {
+	_, isOpen := openPathIndexes[c.number]
+	return isOpen || createCalls[c.number]
 }
 
 // HasUnknownPaths reports whether the call may walk paths that ReadWalks cannot return.
