@@ -154,3 +154,7 @@ with an open file below it, and `EINTR` for `mkdir` of the former name of any su
 3. No request follows `d_invalidate`, which can be delayed for any time after the reply. A walk that had passed the name before the rename can get its descriptor, and mount on it, in that time.
 
 In each case only an error for the call keeps a mount that follows the scan. The mount gives one if the scan finds a mount. The qualification above applies here too.
+
+Checked against Linux's source by a second model. The steps hold in 6.12, by `retry_estale`, `lookup_fast`, `fuse_dentry_revalidate` and `d_invalidate`. Moving the dentry before
+the reply does not help, because it stays hashed. Step 2 holds for a move to another parent under the same name; otherwise the request can have the new name.
+Only `/proc/PID/stack`, which needs `CAP_SYS_ADMIN`, tells the two requests apart.
