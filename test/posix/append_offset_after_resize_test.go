@@ -19,6 +19,7 @@ func TestAppendOffsetAfterAResize(t *testing.T) {
 		testAppendOffsetCountsFromAnotherOpensWrites,
 		testAppendOffsetIgnoresAnUnsavedRewrite,
 		testAppenderThatHasReadKeepsItsVersion,
+		testAppendOffsetCountsFromAnotherMountsSave,
 		testAppendOffsetCountsFromTheOldSize,
 	)
 }
@@ -107,21 +108,50 @@ func testAppenderThatHasReadKeepsItsVersion(t *testing.T, f fixture) {
 	require.Equal(t, "old;old;", sendWholeFile(t, appender))
 }
 
-func testAppendOffsetCountsFromTheOldSize(t *testing.T, f fixture) {
-	for mountIndex, name := range []string{"unsaved", "other mount"} {
+func testAppendOffsetCountsFromAnotherMountsSave(t *testing.T, f fixture) {
+	for name, flags := range map[string]int{
+		"write-only": os.O_WRONLY, "read-write": os.O_RDWR, "creator": os.O_WRONLY | os.O_CREATE,
+	} {
 		a, b := f.getPaths(name)
-		saveFile(t, a, "old;old;")
-		appender := openFile(t, a, []int{os.O_RDWR, os.O_WRONLY}[mountIndex]|os.O_APPEND)
-		resizer := openFile(t, []string{a, b}[mountIndex], os.O_WRONLY)
-		require.NoError(t, resizer.Truncate(4))
-		if name != "unsaved" {
-			require.NoError(t, resizer.Close())
+		if flags&os.O_CREATE == 0 {
+			saveFile(t, a, "old;")
 		}
-		writeString(t, appender, "new;")
-		offset := seekFile(t, appender, io.SeekCurrent)
-		require.NoError(t, appender.Close())
-		require.Equal(t, "old;new;", loadFile(t, b))
-		require.Contains(t, []int{8, 12}, offset)
-		knownbug.ExpectFailure(t, "append-offset-after-resize", offset == 12, name+": the offset is 12 instead of 8")
+		appender := openFile(t, a, flags|os.O_APPEND)
+		for _, changeFile := range []func(){
+			func() { appendToFile(t, b, "remote;") },
+			func() { require.NoError(t, os.Truncate(b, 2)) },
+			func() { saveFile(t, b, "a longer rewrite;") },
+			func() { saveFile(t, b, "short;") },
+			func() { emptyFile(t, b) },
+			func() { require.NoError(t, os.Truncate(b, 20)) },
+		} {
+			changeFile()
+			previous := loadFile(t, b)
+			requireAppendOffset(t, appender, len(previous))
+			require.NoError(t, appender.Sync())
+			require.Equal(t, previous+"new;", loadFile(t, b), name)
+		}
 	}
+
+	a, b := f.getPaths("unsaved appends")
+	appender := openFile(t, a, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	requireAppendOffset(t, appender, 0)
+	appendToFile(t, b, "remote;")
+	requireAppendOffset(t, appender, len("remote;new;"))
+	requireAppendOffset(t, appender, len("remote;new;new;"))
+	require.NoError(t, appender.Sync())
+	requireAppendOffset(t, appender, len("remote;new;new;new;"))
+}
+
+func testAppendOffsetCountsFromTheOldSize(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "old;old;")
+	appender := openFile(t, a, os.O_RDWR|os.O_APPEND)
+	require.NoError(t, openFile(t, a, os.O_WRONLY).Truncate(4))
+	writeString(t, appender, "new;")
+	offset := seekFile(t, appender, io.SeekCurrent)
+	require.NoError(t, appender.Close())
+	require.Equal(t, "old;new;", loadFile(t, b))
+	require.Contains(t, []int{8, 12}, offset)
+	knownbug.ExpectFailure(t, "append-offset-after-resize", offset == 12, "the offset is 12 instead of 8")
 }

@@ -6,11 +6,16 @@ import (
 )
 
 // The kernel takes the offset of an append from its own size, before it sends a request. So the views of appenders
-// get the size at which their next append will land as soon as another open changes it.
+// get the size at which their next append will land as soon as another open changes it. A reader lease tells them
+// of another mount's save before that returns.
 
 // predictAppendOffsetLocked returns the size that w will have after the saves that precede its next append.
 func (w *workingCopy) predictAppendOffsetLocked() int64 {
 	f := w.file
+	if w.hasOnlyAppendsLocked() && !w.isCommitting && !w.isTruncatingAppend &&
+		w.status.Base.ID < f.getNewestIDLocked() {
+		return int64(f.newest.Attributes.Size) + w.status.Size - w.status.Base.Size
+	}
 	if w.status.Dirty && !w.hasOrderedResizesLocked() {
 		return w.status.Size
 	}
@@ -99,5 +104,28 @@ func (f *File) catchUpOtherAppenders(ctx context.Context, h *Handle) {
 			slices.ContainsFunc(f.handles, func(other *Handle) bool { return other.copy == w && other.isAppender() })
 	}) {
 		w.runForOtherWriter(ctx, w.catchUpAppenders)
+	}
+}
+
+// catchUpReadableAppenders moves the clean copy of read-write appenders to another mount's version, if that extends
+// their bytes or they have read none. Write-only appenders need only a prediction, which waits for no save.
+func (f *File) catchUpReadableAppenders(ctx context.Context) {
+	canMoveLocked := func(w *workingCopy) bool {
+		return !w.status.Dirty && w.isUsableLocked() && !w.hasNewestBaseLocked() &&
+			(!w.wasRead || toVersion(f.newest).Extends(w.status.Base)) &&
+			slices.ContainsFunc(f.handles, func(h *Handle) bool {
+				return h.copy == w && h.isAppender() && h.isReadable()
+			})
+	}
+	for _, w := range f.listOtherCopies(nil, canMoveLocked) {
+		w.runForOtherWriter(ctx, func(ctx context.Context) error {
+			f.mu.Lock()
+			newest, canMove := f.newest, canMoveLocked(w)
+			f.mu.Unlock()
+			if !canMove {
+				return nil
+			}
+			return w.rebaseOnto(ctx, newest)
+		})
 	}
 }

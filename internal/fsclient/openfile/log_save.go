@@ -39,8 +39,7 @@ func countLogBytes(unsaved []byte, isAppend bool) int {
 }
 
 func (w *workingCopy) isLogLocked(previousSize int64) bool {
-	isRotated := w.extendsEmptiedFileLocked() && (w.writesAtEnd || isExtensionVisible(w.status, w.savedID))
-	return w.failure == nil && isLog(w.status, isRotated || w.hasSavableExtensionLocked(), previousSize)
+	return w.failure == nil && isLog(w.status, w.isSavableLogLocked(), previousSize)
 }
 
 func (f *File) startLogSavesLocked(ctx context.Context, now time.Time) {

@@ -11,6 +11,7 @@ import (
 
 // sendfile, splice and copy_file_range stop at the kernel's size without sending a request. So a file with
 // readers keeps a lease, and another client's append returns only after this mount has raised that size.
+// An append takes its offset from that size too, so appenders keep the same lease (append_offset.go).
 // Polling remains for the periods without a lease, as on an overloaded shard.
 
 const (
@@ -23,14 +24,15 @@ const (
 	readerLeaseMargin = 2 * maintenanceInterval
 )
 
-// RegisterReader must follow each Open in a mount. It does nothing for a handle that cannot read saved bytes.
+// RegisterReader must follow each Open in a mount. It acts only for a handle that appends or reads saved bytes.
 func (h *Handle) RegisterReader(ctx context.Context) {
 	f, meta := h.file, h.file.table.client.Meta
-	if h.IsWritable() && (!h.isReadable() || h.isCreator || h.flags&syscall.O_TRUNC != 0) {
+	readsSavedBytes := !h.IsWritable() || h.isReadable() && !h.isCreator && h.flags&syscall.O_TRUNC == 0
+	if !readsSavedBytes && !h.isAppender() {
 		return
 	}
 	f.mu.Lock()
-	h.isRegisteredReader = true
+	h.isRegisteredReader, h.observesSize = readsSavedBytes, true
 	f.mu.Unlock()
 	meta.AddReader(f.number, f.observeGrowth)
 	if meta.NeedsReaderLease(f.number, 0) {
@@ -43,6 +45,9 @@ func (h *Handle) RegisterReader(ctx context.Context) {
 // unregisterReaderLocked undoes RegisterReader.
 func (h *Handle) unregisterReaderLocked() {
 	if !h.isRegisteredReader {
+		if h.observesSize {
+			h.file.table.client.Meta.RemoveReader(h.file.number, 0)
+		}
 		return
 	}
 	f, now := h.file, h.file.table.client.Clock.Now()
@@ -66,13 +71,18 @@ func (w *workingCopy) wasReadSinceLocked(timeNs int64) bool {
 
 func (f *File) observeGrowth(ctx context.Context, state metaclient.State) {
 	f.Observe(state)
-	if len(f.listOtherCopies(nil, (*workingCopy).hasHiddenAppendsLocked)) > 0 {
+	hidesAppendsLocked := func(w *workingCopy) bool {
+		return w.hasHiddenAppendsLocked() &&
+			slices.ContainsFunc(f.handles, func(h *Handle) bool { return h.isRegisteredReader })
+	}
+	if len(f.listOtherCopies(nil, hidesAppendsLocked)) > 0 {
 		go func() { // The other client's save must not wait for this one.
 			ctx := context.WithoutCancel(ctx)
 			f.revealAppends(ctx)
 			f.SynchronizeViews(ctx)
 		}()
 	}
+	f.catchUpReadableAppenders(ctx)
 	_ = f.advanceReaders(ctx) // A reader that cannot advance gets the error when it asks for the size.
 }
 
@@ -98,7 +108,7 @@ func choosePollInterval(age time.Duration) time.Duration {
 // startGrowthPollLocked retains the lease of a file with readers, and reads its state if the lease is lost or
 // a poll is due.
 func (f *File) startGrowthPollLocked(ctx context.Context, now time.Time) {
-	if !slices.ContainsFunc(f.handles, func(h *Handle) bool { return h.isRegisteredReader }) {
+	if !slices.ContainsFunc(f.handles, func(h *Handle) bool { return h.observesSize }) {
 		return
 	}
 	isLost := f.table.client.Meta.NeedsReaderLease(f.number, readerLeaseMargin)

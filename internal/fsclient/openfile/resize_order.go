@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
 
 // A resize is a truncation, an allocation or a hole punch. It may begin a rewrite, so another open's resize does not
@@ -56,24 +58,56 @@ func (w *workingCopy) dropsResizeLocked(baseID uint64) bool {
 	return decision != replaceMissedSaves
 }
 
-// extendsEmptiedFileLocked reports whether w has only written beyond its base, which its mount has since emptied.
-func (w *workingCopy) extendsEmptiedFileLocked() bool {
-	f, resize := w.file, w.file.order.lastResize
-	return f.table.cache != nil && resize.isEmpty && resize.id == f.getNewestIDLocked() &&
-		w.status.Base.ID < resize.id && w.status.Dirty && w.isUsableLocked() && w.status.ExtendsBase && w.edits.hasWrite
+// extendsResizedFileLocked reports whether w has only written beyond its base, which its mount has since emptied, or
+// has only resized. In the second case w must be a log, whose earlier bytes saveLogsBeforeTruncation has saved.
+func (w *workingCopy) extendsResizedFileLocked() bool {
+	f, resize, baseID := w.file, w.file.order.lastResize, w.status.Base.ID
+	if f.table.cache == nil || resize.id != f.getNewestIDLocked() || baseID >= resize.id ||
+		!w.status.Dirty || !w.isUsableLocked() || !w.status.ExtendsBase || !w.edits.hasWrite {
+		return false
+	}
+	return resize.isEmpty || w.writesLikeLogLocked() && f.order.lastAppendID <= baseID &&
+		f.order.appendsAndResizes.leadsFrom(baseID, resize.id)
 }
 
-// mergeOntoEmptiedFile lets a log without O_APPEND continue after a rotation. Its saved bytes become a hole. Its
+// writesLikeLogLocked reports whether w extends an empty file or its own version, or writes after a SEEK_END.
+func (w *workingCopy) writesLikeLogLocked() bool {
+	return w.writesAtEnd || isExtensionVisible(w.status, w.savedID)
+}
+
+// isSavableLogLocked is hasSavableExtensionLocked that also accepts a log which has missed its mount's resizes.
+func (w *workingCopy) isSavableLogLocked() bool {
+	return w.hasSavableExtensionLocked() || w.extendsResizedFileLocked() && w.writesLikeLogLocked()
+}
+
+// saveLogsBeforeTruncation saves the logs that a truncation to a nonzero size cuts, except that of h, which may be nil.
+// A truncation to 0 saves none, because it begins most rewrites.
+func (f *File) saveLogsBeforeTruncation(ctx context.Context, h *Handle, size int64) {
+	isCutLocked := func(w *workingCopy) bool {
+		return 0 < size && size < w.status.Size && w.edits.hasWrite && w.isSavableLogLocked()
+	}
+	for _, w := range f.listOtherCopies(h, isCutLocked) {
+		w.runForOtherWriter(ctx, func(ctx context.Context) error {
+			if !evaluate(f, func() bool { return isCutLocked(w) }) {
+				return nil
+			}
+			return w.commit(ctx, filedata.SaveOptions{IsConditional: true})
+		})
+	}
+}
+
+// mergeOntoResizedFile lets a log without O_APPEND continue after a rotation. Its truncated bytes become a hole. Its
 // unsaved ones stay, because the rotation may not have copied them. The caller holds w.mu and File.saveMu.
-func (w *workingCopy) mergeOntoEmptiedFile(ctx context.Context) error {
+func (w *workingCopy) mergeOntoResizedFile(ctx context.Context) error {
 	f := w.file
 	f.mu.Lock()
-	newest, isNeeded := f.newest, w.extendsEmptiedFileLocked()
+	newest, isNeeded := f.newest, w.extendsResizedFileLocked()
 	f.mu.Unlock()
 	if !isNeeded {
 		return nil
 	}
-	if err := w.writer.MergeOnto(ctx, toVersion(newest), 0, nil, math.MaxInt64); err != nil {
+	version := toVersion(newest)
+	if err := w.writer.MergeOnto(ctx, version, version.Size, nil, math.MaxInt64); err != nil {
 		return err
 	}
 	f.mu.Lock()

@@ -12,6 +12,7 @@ import (
 // requestView is the view whose pages the kernel blocks during the call, or nil.
 func (f *File) Truncate(ctx context.Context, caller *namespacepb.Caller, size int64, requestView *View) error {
 	f.saveCompletedCallsOfOthers(ctx, nil, (*workingCopy).hasSavableAppendsLocked)
+	f.saveLogsBeforeTruncation(ctx, nil, size)
 	defer f.synchronizeOtherViews(ctx, requestView)
 	if !f.table.isGateway {
 		defer f.catchUpOtherAppenders(ctx, nil)

@@ -130,7 +130,7 @@ func (l *Leader) Propose(ctx context.Context, command *shardpb.Command) (*namesp
 	result, err := l.logCommand(ctx, l.settleModifyTime(r, command))
 	r.finish(err != nil)
 	if err == nil && commit != nil {
-		err = l.announceGrowth(ctx, r.requester, result.Mutate.GetState())
+		err = l.announceSize(ctx, r.requester, result.Mutate.GetState())
 	}
 	return result, err
 }

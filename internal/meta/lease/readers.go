@@ -14,11 +14,11 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
-// A mount that has a file open for reading holds its state key or its reader key. It answers a recall of
+// A mount that has a file open for reading or appending holds its state key or its reader key. It answers a recall of
 // either by requesting the reader key, and acknowledges only afterwards. Propose uses that twice:
 //
 //   - Before a commit, to learn whether the previous version was read after the commit's last write.
-//   - After a commit has extended the file, to make those mounts give their kernels the new size.
+//   - After a commit, to make those mounts give their kernels the new size.
 //
 // An open that starts after the write never depends on a report. It gets its version in one of three ways:
 //
@@ -214,20 +214,20 @@ func getCommit(command *shardpb.Command) *namespacepb.Commit {
 	return nil
 }
 
-// announceGrowth runs after a commit whose result is state. If that extends an earlier version, it returns
-// when the other mounts' readers see it, or after one lease duration. After an error the client repeats the
+// announceSize runs after a commit whose result is state. It returns when the other mounts' readers and appenders
+// have its size, or after one lease duration. After an error the client repeats the
 // commit, which announces its logged result again.
-func (l *Leader) announceGrowth(ctx context.Context, requester HolderID, state *namespacepb.InodeState) error {
-	if state.GetVersion().GetExtendsFrom() == state.GetVersion().GetNumber() {
-		return nil
-	}
-	if err := l.waitUntil(ctx, l.readerReturnTime); err != nil {
-		return err
+func (l *Leader) announceSize(ctx context.Context, requester HolderID, state *namespacepb.InodeState) error {
+	// Only an extension waits for the readers of an earlier term, which would otherwise delay every rewrite.
+	if state.GetVersion().GetExtendsFrom() != state.GetVersion().GetNumber() {
+		if err := l.waitUntil(ctx, l.readerReturnTime); err != nil {
+			return err
+		}
 	}
 	t := &l.table
 	r := revocation{table: t, awaitsReaders: true}
 	t.mu.Lock()
-	if record := t.records[leasepb.MakeReaderKey(ids.Inode(state.Attributes.GetInode()))]; record != nil {
+	if record := t.records[leasepb.MakeReaderKey(ids.Inode(state.GetAttributes().GetInode()))]; record != nil {
 		now, previousCount := t.runtime.ReadMonotonicClock(), len(record.pending)
 		t.recallLocked(record, func(lease heldLease) bool { return lease.holder.id == requester }, now)
 		for index := previousCount; index < len(record.pending); index++ {

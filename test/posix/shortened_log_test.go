@@ -1,0 +1,41 @@
+package posix
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestShortenedLog covers a log without O_APPEND that another open on its mount truncates to a nonzero size.
+func TestShortenedLog(t *testing.T) {
+	runCases(t, startCluster(t), testShortenedLogMatchesALocalDisk)
+}
+
+func testShortenedLogMatchesALocalDisk(t *testing.T, f fixture) {
+	// Each step is a write (w) or an fsync (s) of the job, or a truncation by path (p) or by descriptor (d).
+	for _, steps := range []string{"wspw", "wsdw", "wpw", "wdw", "wswp", "wswd", "wswpwpw", "wdwdwsdww", "wspwswdw"} {
+		a, b := f.getPaths(steps)
+		local := t.TempDir() + "/log"
+		for _, path := range []string{a, local} {
+			job, size := openFile(t, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC), int64(0)
+			for _, step := range steps {
+				switch step {
+				case 'w':
+					writeString(t, job, "line;")
+					size += int64(len("line;"))
+				case 's':
+					require.NoError(t, job.Sync(), steps)
+				case 'p':
+					require.NoError(t, os.Truncate(path, size/2), steps)
+				case 'd':
+					truncator := openFile(t, path, os.O_WRONLY)
+					require.NoError(t, truncator.Truncate(size/2), steps)
+					require.NoError(t, truncator.Close(), steps)
+				}
+			}
+			require.NoError(t, job.Close(), steps)
+		}
+		require.Equal(t, loadFile(t, local), loadFile(t, b), steps)
+	}
+}
