@@ -15,3 +15,16 @@ sufficient: `df` first calls `stat` on each mount point, after a non-blocking op
 them, which is why a mount with `kernel_permissions` still waits. So does `df` of a path below the root.
 
 **Test.** `TestFirstDfSucceedsDuringAMetadataOutage`.
+
+## Proof of impossibility
+
+The claim is that no reply gives the current mode and owner, or an error, without breaking one of two other promises.
+
+1. While the root's shard is unreachable, the mount cannot know whether a client on the other side of a partition has changed them. A lease would have to
+   outlast the outage, and block that client's `chmod` for as long.
+2. `df` and `ls -ld` send the same request. In Linux 6.12, `stat(2)` asks for `STATX_BASIC_STATS`, for which `fuse_update_get_attr` calls `fuse_do_getattr`.
+   `fuse_getattr_in` has no mask of fields, `fuse_attr_out` cannot mark one as unknown, and neither can `struct stat`.
+3. So both get one of three results. If the call waits, `df` blocks for `client.timeout` per mount. If it fails after a few seconds, so do `realpath` and
+   `mkdir -p` of every path in the mount, during an outage that all other calls outlast. Otherwise it has the last known values.
+
+A site that prefers the first result sets `mount.kernel_permissions`.
