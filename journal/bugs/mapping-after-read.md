@@ -40,6 +40,12 @@ Release 0.5.0 made that choice. On Linux 7.3 it lost 212 of 2,000 such reads. A 
 The third choice, `FOPEN_PASSTHROUGH` of Linux 6.9, sends the calls to a backing file. For a local file the mount sees no read or write, so it
 can neither enforce a quota, a cap or a lost lock, nor fetch blocks on demand. A backing file on a FUSE mount has the first two choices again.
 
+With both flags, reads and writes go to the mount, and `fuse_file_mmap` maps a backing inode that the reply to OPEN has fixed. Step 6 then drops no mapped page. But:
+
+9. Two opens that share a backing inode share all stores. Two rewriters that use mappings would save a mix of their versions.
+10. With separate backing inodes, two mappers must exchange their stores. A load through the second mapping needs the eviction of that page from the first, since only
+    `invalidate_inode_pages2_range` unmaps it. That eviction replaces step 6 while a direct `pread` into the first mapping is at step 5, and steps 7 and 8 follow.
+
 So each reply to OPEN gives some correct program a wrong result. The buffered one loses no data. A shared directory has no such page on any kernel.
 
 **Checked** by a second model against `fuse_file_mmap` and `fuse_readpages_end` of both kernels, for steps 1 to 4.
