@@ -28,3 +28,6 @@ The claim is that no reply gives the current mode and owner, or an error, withou
    `mkdir -p` of every path in the mount, during an outage that all other calls outlast. Otherwise it has the last known values.
 
 A site that prefers the first result sets `mount.kernel_permissions`.
+
+Checked against Linux's source by a second model. It holds in 6.12: only a request for the birth time reaches `fuse_do_statx`, whose reply has a mask. The proof shows
+a conflict with two other promises, not that no error could be returned.

@@ -47,3 +47,6 @@ process exits by its deadline. A shared directory makes that trade.
 A second model checked these parts against Linux 6.12. A holds for concurrent appends and for a paused or disconnected mount. It did not
 cover a save that has returned before the append on connected mounts, which has since been fixed. B holds through page faults; with
 `FOPEN_DIRECT_IO`, `sendfile` does send a READ. B and C show that a right offset would break another promise, not that no reply exists.
+
+The later additions: Checked against Linux's source by a second model. Part B's new cases have the same two sizes for one `i_size`. Part A's holds for a paused mount, which can send
+no notification. A mount without a lease could only fail the append, which breaks the promise that concurrent appends succeed.

@@ -53,6 +53,4 @@ So each reply to OPEN gives some correct program a wrong result. The buffered on
 Steps 5 to 8: Checked against Linux's source by a second model. They hold, by `fuse_direct_io`, `fuse_release_user_pages` and `invalidate_complete_folio2` of Linux 6.12.
 Step 8 holds for a caller that the mount may not trace, since `/proc/PID/syscall` shows another's buffer.
 
-The proof does not exclude a fourth choice. With both `FOPEN_DIRECT_IO` and `FOPEN_PASSTHROUGH`, `fuse_file_read_iter` sends reads to the mount, and `fuse_file_mmap` maps the backing file.
-A buffered backing file on a second FUSE connection would then have no page that a read call has cached. That needs Linux 6.9 and `CAP_SYS_ADMIN` (`fuse_backing_open`), and nobody has tried it.
-So the fault is unavoidable before Linux 6.9 and on the mounts of other users, and it is open for root's mounts on later kernels.
+That check found that the proof omitted direct I/O with passthrough. Steps 9 and 10 answer it, and hold too: the mount cannot see a reference that precedes its READ.

@@ -35,4 +35,5 @@ no LOOKUP, so it has the writer's inode. `fuse_file_mmap` permits `MAP_PRIVATE` 
 `filemap_splice_read` send no request for a cached page. The only call that could fail is the open, which is the same for a program that
 only calls `read`.
 
-A second model checked the proof against `fs/fuse` of Linux 6.12, but not against `mm`.
+Checked against Linux's source by a second model. The proof holds in `fs/fuse` and `mm` of 6.12: `fuse_file_vm_ops` uses `filemap_fault` and `filemap_map_pages`,
+and `do_cow_fault` copies the cached page without a method of FUSE. The reader's `mmap` does evict the pages, but the writer can cache them again before the reader's fault.
