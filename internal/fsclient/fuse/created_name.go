@@ -20,7 +20,7 @@ import (
 func (fs *fileSystem) isCreatedName(ctx *requestContext, caller *namespacepb.Caller, at dentryKey) bool {
 	directory := at.parent.inode
 	if !directory.lastCreate.isRecent(ctx.startTime) || fs.options.KernelPermissions ||
-		fs.directoryNodes.get(at) != nil ||
+		fs.directoryNodes.get(at) != nil || fs.predecessors.mayKeepFileIn(at.parent) ||
 		fs.client.Meta.IsNameLeased(caller, directory.number, at.name) || fs.threads.get(ctx.thread).isRetry() {
 		return false
 	}

@@ -26,7 +26,7 @@ func (fs *fileSystem) keepDentry(
 ) fuse.Status {
 	directory := fs.directoryNodes.get(at)
 	if directory == nil && fs.coveredFiles.get(at) == nil && fs.moves.findMove(at) == nil &&
-		!procfs.IsOwnMountPointName(at.name) {
+		!procfs.IsOwnMountPointName(at.name) && !fs.predecessors.mayKeepFileIn(at.parent) {
 		return status
 	}
 	fs.requests.EnsureReader()

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	opcodeLookup     = 1
+	opcodeLookup     = requestloop.OpcodeLookup
 	replyHeaderBytes = int(unsafe.Sizeof(fuse.OutHeader{}))
 	// maxPlainReplyBytes bounds a reply whose request has no size field. The longest is that of READLINK.
 	maxPlainReplyBytes = replyHeaderBytes + unix.PathMax
@@ -47,16 +47,21 @@ type dispatcher struct {
 
 // mountFileSystem mounts fs at mountPoint and answers the kernel's INIT.
 func mountFileSystem(fs *stoppableFileSystem, mountPoint string) (*dispatcher, error) {
-	mountOptions := buildMountOptions(fs.options)
 	if os.Geteuid() == 0 {
 		device, err := lifecycle.MountAsRoot(lifecycle.RootOptions{
-			Path: mountPoint, Flags: mountOptions.Options, MaxReadBytes: fs.options.limits.requestBytes,
+			Path: mountPoint, Flags: buildMountOptions(fs.options).Options,
+			MaxReadBytes: fs.options.limits.requestBytes,
 		})
 		if err != nil {
 			return nil, err
 		}
 		mountPoint = fmt.Sprint("/dev/fd/", device) // go-fuse adopts that connection.
 	}
+	return newDispatcher(fs, mountPoint)
+}
+
+func newDispatcher(fs *stoppableFileSystem, mountPoint string) (*dispatcher, error) {
+	mountOptions := buildMountOptions(fs.options)
 	server, err := fuse.NewServer(fs, mountPoint, mountOptions)
 	if err != nil {
 		return nil, err
@@ -67,8 +72,7 @@ func mountFileSystem(fs *stoppableFileSystem, mountPoint string) (*dispatcher, e
 	// A child process that inherited the device would keep the callers of a killed mount waiting.
 	syscall.CloseOnExec(int(d.device))
 	// The layout of some requests depends on the result of INIT.
-	settings := server.KernelSettings()
-	initRequest := unsafe.Slice((*byte)(unsafe.Pointer(settings)), unsafe.Sizeof(*settings))
+	initRequest := getBytes(server.KernelSettings())
 	d.helperProtocol = fuse.NewProtocolServer(helperFileSystem{fs.fileSystem}, mountOptions)
 	for _, protocol := range []*fuse.ProtocolServer{d.protocol, d.helperProtocol} {
 		protocol.HandleRequest([][]byte{initRequest}, [][]byte{make([]byte, maxPlainReplyBytes)})
@@ -97,13 +101,23 @@ func (d *dispatcher) serveRequests() {
 func (d *dispatcher) drainRequests() { d.servingMu.Lock() }
 
 func (d *dispatcher) serveRequest(request requestloop.Request) {
+	if len(d.fs.predecessors) == 0 || !d.forwardRequest(request) {
+		d.serveOwnRequest(request)
+	}
+}
+
+// recordInterrupt reports whether go-fuse must not get the INTERRUPT request. It would reply EAGAIN, and the kernel
+// would repeat the request ahead of all others.
+func (d *dispatcher) recordInterrupt(request requestloop.Request) (isComplete bool) {
+	requestID := requestloop.GetInput[fuse.InterruptIn](request).Unique
+	d.fs.killChecks.recordInterrupt(requestID)
+	return d.activeReads.get(requestID)
+}
+
+func (d *dispatcher) serveOwnRequest(request requestloop.Request) {
 	header := requestloop.GetInput[fuse.InHeader](request)
-	if header.Opcode == requestloop.OpcodeInterrupt {
-		requestID := requestloop.GetInput[fuse.InterruptIn](request).Unique
-		d.fs.killChecks.recordInterrupt(requestID)
-		if d.activeReads.get(requestID) {
-			return // go-fuse would reply EAGAIN, and the kernel would repeat the INTERRUPT ahead of all other requests.
-		}
+	if header.Opcode == requestloop.OpcodeInterrupt && d.recordInterrupt(request) {
+		return
 	}
 	if d.servingMu.TryRLock() {
 		defer d.servingMu.RUnlock()
@@ -115,7 +129,6 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 	if d.tryLeasedLookup(request, true) {
 		return
 	}
-	d.fs.waitDuringPause(header)
 	protocol := d.protocol
 	if d.fs.isHelperRequest(request) {
 		protocol = d.helperProtocol
@@ -124,6 +137,9 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 		return
 	} else if status := d.fs.getDeferredError(header); !status.Ok() && header.Opcode != opcodeLookup {
 		d.sendReply(header, encodeReplyHeader(nil, header, status, 0)) // Lookup may have to defer it again.
+		return
+	}
+	if len(d.fs.predecessors) > 0 && d.offerRequest(request) {
 		return
 	}
 	if header.Opcode == opcodeSyncFS {

@@ -50,7 +50,7 @@ func (fs *fileSystem) createInode(
 	}
 	if !result.Entry.IsDirectory() {
 		fs.creators.recordCreator(result.ToState().GetInode(), threadID(header.Pid))
-	} else if err := fs.files.CompleteDotLock(ctx, ctx.thread, parent.inode.number, name); err != nil {
+	} else if err := fs.completeDotLock(ctx, header, dentryKey{parent, name}); err != nil {
 		remove := &namespacepb.Remove{Directory: create.Directory, Name: create.Name, IsDirectory: true}
 		_, removeErr := fs.client.Meta.Remove(ctx, caller, remove)
 		return fs.toStatus(cmp.Or(removeErr, err))

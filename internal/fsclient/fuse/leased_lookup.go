@@ -59,7 +59,7 @@ func (d *dispatcher) tryLeasedLookup(request requestloop.Request, canInspect boo
 func (fs *fileSystem) isOrdinaryRequest(header *fuse.InHeader) bool {
 	_, isCacheHelper := fs.helpers.FindCall(header.Pid)
 	return header.Pid != 0 && !isCacheHelper && fs.moves.findHelperNode(threadID(header.Pid)) == nil &&
-		fs.pause.Load() == nil && !fs.isStopping.Load() && !fs.options.TraceRequests
+		!fs.isStopping.Load() && !fs.options.TraceRequests
 }
 
 // lookUpLeasedDirectory is lookUpName for the known node of a dentry key. After false, lookUpName must follow.

@@ -93,6 +93,9 @@ func (fs *fileSystem) lookUpName(
 	if fs.shouldHideRenameDestination(ctx, threadID(header.Pid), call, newFoundEntry(at, state)) {
 		return fuse.ENOENT
 	}
+	if status, isAccepted := fs.offerLookup(header, at, state, out); isAccepted {
+		return status
+	}
 	if err := fs.replyWithEntry(ctx, threadID(header.Pid), call, caller, at, state, out); err != nil {
 		return fs.toStatus(err)
 	}

@@ -92,7 +92,11 @@ func (fs *fileSystem) listNodes(number ids.Inode) []*kernelNode {
 // reader during a FORGET, and the holder of a lock of the file may be waiting for a shard.
 // The kernel's references bound the number of these goroutines.
 func (fs *fileSystem) Forget(id, count uint64) {
-	go fs.dropReferences(fs.nodes.get(nodeID(id)), count)
+	if n := fs.nodes.get(nodeID(id)); n != nil {
+		go fs.dropReferences(n, count)
+	} else {
+		fs.forwardForget(id, count)
+	}
 }
 
 func (fs *fileSystem) dropReferences(n *kernelNode, count uint64) {

@@ -35,7 +35,7 @@ func (fs *fileSystem) runNodePruning(ctx context.Context) {
 	for ctxtime.Sleep(ctx, maintenanceInterval) {
 		budget, _ := memorybudget.ReadBudget() // WatchBudget logs the error.
 		maxCount := chooseMaxNodeCount(budget)
-		if fs.nodes.size.Load() <= int64(maxCount) {
+		if fs.nodes.size.Load() <= int64(maxCount) || fs.isReplaced.Load() {
 			continue
 		}
 		nodes := fs.listNodesInPruningOrder()

@@ -1,12 +1,15 @@
 package fuse
 
 import (
+	"fmt"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/cachehelper"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
@@ -60,7 +63,20 @@ func (fs *fileSystem) isMountPointWritable() bool {
 // retainHelperMount keeps a writable copy of a read-only mount for package cachehelper, until the process exits. It
 // runs when the mount stops, because the kernel copies no mount that a successor has detached.
 func (fs *fileSystem) retainHelperMount() {
-	if fs.options.ReadOnly {
-		_ = fs.retainMountCopy() // After an error the helper uses the descriptors of programs.
+	if !fs.options.ReadOnly || fs.mountCopy.Load() != nil {
+		return
 	}
+	// After an error the helper uses the descriptors of programs.
+	descriptor, err := cachehelper.CloneWritableMount(unix.AT_FDCWD, fs.options.Path)
+	if err == nil && !fs.mountCopy.CompareAndSwap(nil, &descriptor) {
+		unix.Close(descriptor)
+	}
+}
+
+// getRootPath returns a path by which this process and its children reach the root of the file system.
+func (fs *fileSystem) getRootPath() string {
+	if descriptor := fs.mountCopy.Load(); descriptor != nil {
+		return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), *descriptor)
+	}
+	return fs.options.Path
 }

@@ -5,7 +5,6 @@ package lifecycle
 import (
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,10 +28,8 @@ type Mount struct {
 	// coversMount is set if path had the mount of an earlier process. coveredCount of those remain beneath this one.
 	coversMount  bool
 	coveredCount int
-	// predecessor is the connection to a running mount that this one replaces, or nil.
-	predecessor net.Conn
-	// device is st_dev, or 0 if that is unknown.
-	device uint64
+	// StopWatchdog lets this process exit without ending the connection. CompleteStart sets it.
+	StopWatchdog func()
 	// abortFile ends the connection. It is nil if the mount has no watchdog.
 	abortFile *os.File
 }
@@ -89,7 +86,7 @@ func (m *Mount) GetPath() string { return m.path }
 
 // Attach calls mount, and keeps jobs out of the local directory meanwhile.
 func (m *Mount) Attach(mount func(mountPoint string) error) error {
-	if m.predecessor != nil || os.Geteuid() == 0 && isDeadMount(m.path) {
+	if os.Geteuid() == 0 && isDeadMount(m.path) {
 		return mount(m.path)
 	}
 	hiddenNames, err := mountWithPlaceholder(m.path, mount)
@@ -104,7 +101,6 @@ func (m *Mount) Attach(mount func(mountPoint string) error) error {
 // the kernel ends the connection.
 func (m *Mount) CompleteStart(getDevice func() (uint64, error), stopped <-chan struct{}) {
 	m.startWatchdog(getDevice, stopped)
-	m.device, _ = getDevice() // The watchdog logs the error.
 	if m.coversMount {
 		m.coveredCount = countVulcanMounts(m.path) - 1
 	}

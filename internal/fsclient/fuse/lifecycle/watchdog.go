@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -20,14 +21,25 @@ const watchdogScript = `trap '' HUP INT QUIT TERM; trap 'echo 1; exit' USR1; rea
 func (m *Mount) startWatchdog(getDevice func() (uint64, error), stopped <-chan struct{}) {
 	abortFile, err := openAbortFile(getDevice)
 	m.abortFile = abortFile
+	ctx, cancel := context.WithCancel(context.Background())
+	exited := make(chan struct{})
+	m.StopWatchdog = func() {
+		cancel()
+		<-exited
+	}
+	go func() {
+		<-stopped
+		cancel()
+	}()
 	go func() {
 		if err == nil {
 			defer func() {
 				<-stopped // AbortKilledMounts needs the descriptor after the child has died.
 				abortFile.Close()
 			}()
-			err = runWatchdog(abortFile, stopped)
+			err = runWatchdog(abortFile, ctx.Done())
 		}
+		close(exited)
 		if err != nil {
 			m.logger.Warn("the mount has no watchdog, so a kill may leave its callers blocked", "error", err)
 		}

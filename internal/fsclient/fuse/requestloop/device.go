@@ -8,7 +8,8 @@ import (
 
 // Opcodes of <linux/fuse.h>, which go-fuse does not export.
 const (
-	opcodeForget      = 2
+	OpcodeLookup      = 1
+	OpcodeForget      = 2
 	OpcodeGetAttr     = 3
 	OpcodeSetAttr     = 4
 	OpcodeSymlink     = 6
@@ -21,6 +22,7 @@ const (
 	OpcodeOpen        = 14
 	OpcodeRead        = 15
 	OpcodeWrite       = 16
+	OpcodeStatFs      = 17
 	OpcodeRelease     = 18
 	OpcodeFsync       = 20
 	OpcodeSetXattr    = 21
@@ -28,14 +30,18 @@ const (
 	OpcodeListXattr   = 23
 	OpcodeRemoveXattr = 24
 	OpcodeReadDir     = 28
+	OpcodeReleaseDir  = 29
 	OpcodeAccess      = 34
 	OpcodeCreate      = 35
 	OpcodeInterrupt   = 36
 	OpcodeIoctl       = 39
-	opcodeBatchForget = 42
+	OpcodeBatchForget = 42
 	OpcodeFallocate   = 43
 	OpcodeRename2     = 45
 	OpcodeLseek       = 46
+
+	OpcodeCopyFileRange   = 47
+	OpcodeCopyFileRange64 = 53
 )
 
 // Device is a blocking descriptor of /dev/fuse. It must stay open until Loop.Run returns.
@@ -48,6 +54,12 @@ func (d Device) Read(buffer []byte) (int, error) {
 // IsReadable implements Queue.
 func (d Device) IsReadable() bool {
 	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(d), Events: unix.POLLIN}}, 0) // Read reports any error.
+	return readyCount > 0
+}
+
+// IsDisconnected reports whether the kernel has ended the connection.
+func (d Device) IsDisconnected() bool {
+	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(d)}}, 0) // POLLERR needs no request.
 	return readyCount > 0
 }
 

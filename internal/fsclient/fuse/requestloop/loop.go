@@ -72,6 +72,9 @@ type Loop struct {
 	// These hold values of type *[]byte. Those of readBuffers have MinReadBytes, and are in use only during a read.
 	buffers, readBuffers sync.Pool
 	caller               singleCaller
+	// pause is nil except from Pause to Resume. treeRequestCount counts those in progress; see isTreeRequest.
+	pause            atomic.Pointer[pause]
+	treeRequestCount atomic.Int32
 
 	// readerCount includes the workers that were started or woken and do not run yet.
 	readerCount, idleCount atomic.Int32
@@ -132,13 +135,17 @@ func (l *Loop) runWorker() {
 	for {
 		request, buffer := l.readRequest(smallBuffer)
 		if request == nil {
-			l.startMutex.Lock()
-			defer l.startMutex.Unlock()
-			l.cancel()
+			l.End()
 			return
+		}
+		if isAdmitted, mustExit := l.admitRequest(request); mustExit {
+			return
+		} else if !isAdmitted {
+			continue
 		}
 		isSerial := l.caller.recordRequest(request)
 		if buffer == nil && l.options.TryServe != nil && l.options.TryServe(request) {
+			l.finishRequest(request)
 			if isSerial && l.readerCount.Load() == 1 {
 				l.caller.pollQueue(l.options.Queue)
 			}
@@ -150,7 +157,8 @@ func (l *Loop) runWorker() {
 		} else if !isForget(request) {
 			l.EnsureReader()
 		}
-		if l.options.Serve(request); buffer != nil {
+		l.options.Serve(request)
+		if l.finishRequest(request); buffer != nil {
 			l.buffers.Put(buffer)
 		}
 
@@ -168,7 +176,7 @@ func (l *Loop) runWorker() {
 // these, so the kernel could start any number of workers with them.
 func isForget(request Request) bool {
 	opcode := GetInput[fuse.InHeader](request).Opcode
-	return opcode == opcodeForget || opcode == opcodeBatchForget
+	return opcode == OpcodeForget || opcode == OpcodeBatchForget
 }
 
 // readRequest returns nil at the end of the connection. If buffer is nil, the request is in smallBuffer.

@@ -1,0 +1,123 @@
+package fuse
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/handover"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
+)
+
+// This is the successor's side of a reload, which package handover describes.
+
+// listFixedSettings returns what the processes of one connection must agree on.
+func (fs *fileSystem) listFixedSettings() map[string]string {
+	namespace, _ := os.Readlink("/proc/self/ns/pid") // Without /proc, neither process has one.
+	return map[string]string{
+		"the cluster":           fs.client.Control.GetMap().ClusterID(),
+		"the mounted inode":     fmt.Sprint(fs.helperDirectory.node.inode.number),
+		"the mount flags":       strings.Join(buildMountOptions(fs.options).Options, ","),
+		"the PID namespace":     namespace,
+		"the key mount.gateway": fmt.Sprint(fs.options.IsGateway),
+	}
+}
+
+func replaceMount(client *fsclient.Client, options Options) (*Server, error) {
+	mount, device, err := lifecycle.PrepareReplacement(options.Path, options.Logger)
+	if err != nil {
+		return nil, err
+	}
+	takeover, err := handover.BeginTakeover(device)
+	if err != nil {
+		return nil, err
+	}
+	options.limits.requestBytes = takeover.RequestBytes
+	s, err := newServer(client, options, mount, takeover.GetFirstID())
+	if err == nil {
+		err = s.takeOverConnection(takeover, device)
+	}
+	if err != nil {
+		takeover.Close()
+	}
+	return s, err
+}
+
+// takeOverConnection makes s the reader of the running mount with the st_dev device.
+func (s *Server) takeOverConnection(takeover *handover.Takeover, device uint64) error {
+	fs := s.fs.fileSystem
+	settings := fs.listFixedSettings()
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		if running := takeover.Settings[name]; running != settings[name] {
+			return fmt.Errorf("%s would change from %q to %q, which needs a restart", name, running, settings[name])
+		}
+	}
+	var err error
+	if s.dispatcher, err = adoptConnection(s.fs, takeover); err != nil {
+		return err
+	}
+	if s.listener, err = handover.Listen(device); err != nil {
+		return err
+	}
+	snapshot, err := takeover.Pause()
+	if err == nil {
+		err = fs.adoptDirectories(snapshot.Directories)
+	}
+	if err == nil {
+		s.mount.CompleteStart(fs.getDevice, s.stopped)
+		if err = takeover.Commit(s.listener); err != nil {
+			s.mount.StopWatchdog()
+		}
+	}
+	if err != nil {
+		s.listener.Close()
+		return err
+	}
+	fs.predecessors = takeover.Predecessors
+	s.dispatcher.wasRemountedWritable.Store(snapshot.WasRemountedWritable)
+	fs.requests.ServeRequests(snapshot.UnservedRequests)
+	s.startServing()
+	return nil
+}
+
+// adoptConnection is mountFileSystem for a connection that has had its INIT. go-fuse insists on reading that request,
+// so it gets a copy from a socket, whose descriptor then becomes that of the connection.
+func adoptConnection(fs *stoppableFileSystem, takeover *handover.Takeover) (*dispatcher, error) {
+	defer unix.Close(takeover.Device)
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socketpair", err)
+	}
+	defer unix.Close(sockets[1])
+	_, writeErr := unix.Write(sockets[1], takeover.InitRequest)
+	if writeErr != nil {
+		return nil, os.NewSyscallError("write", writeErr)
+	}
+	d, err := newDispatcher(fs, fmt.Sprint("/dev/fd/", sockets[0]))
+	return d, errors.Join(err, os.NewSyscallError("dup3", unix.Dup3(takeover.Device, sockets[0], unix.O_CLOEXEC)))
+}
+
+// stopPredecessors precedes the stop of the process that reads the requests.
+func (s *Server) stopPredecessors() {
+	for _, p := range s.fs.predecessors {
+		if err := p.Stop(); err != nil {
+			s.fs.options.Logger.Error("cannot stop an earlier process of the mount", "error", err)
+		}
+	}
+}
+
+// waitForPredecessors returns once no other process needs this one to read its requests.
+func (s *Server) waitForPredecessors() {
+	for _, p := range s.fs.predecessors {
+		select {
+		case <-p.Exited:
+		case <-s.stopped:
+		}
+	}
+}
