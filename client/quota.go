@@ -10,6 +10,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/history"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/project"
@@ -110,12 +111,15 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 // sumProjects returns the limit, the usage and the history of each project that a shard knows.
 func (c *Client) sumProjects(ctx context.Context) (map[uint64]Quota, error) {
 	totals, historyBytes := make(map[uint64]Quota), make(map[uint64]int64)
-	for _, shard := range c.tree.Core.Control.GetMap().GetShards() {
-		response, err := leaderclient.Call(ctx, c.tree.Core.Control.GetRouter(), shard, namespacepb.GetUsage,
-			&namespacepb.GetUsageRequest{Group: uint32(shard), WithHistory: true})
-		if err != nil {
-			return nil, err
-		}
+	responses, err := controlclient.CollectFromShards(ctx, c.tree.Core.Control,
+		func(ctx context.Context, shard ids.GroupID) (*namespacepb.GetUsageResponse, error) {
+			return leaderclient.Call(ctx, c.tree.Core.Control.GetRouter(), shard, namespacepb.GetUsage,
+				&namespacepb.GetUsageRequest{Group: uint32(shard), WithHistory: true})
+		})
+	if err != nil {
+		return nil, err
+	}
+	for index, response := range responses {
 		for root, byteCount := range response.HistoryBytes {
 			historyBytes[root] += byteCount
 		}
@@ -123,7 +127,7 @@ func (c *Client) sumProjects(ctx context.Context) (map[uint64]Quota, error) {
 			total := totals[stored.Project]
 			total.Usage.Bytes += stored.GetChargedBytes()
 			total.Usage.Files += stored.LocalUsage.GetInodes()
-			if shard == project.GetRootShard(c.tree) {
+			if ids.GroupID(index+1) == project.GetRootShard(c.tree) {
 				total.Limit = QuotaAmount{Bytes: stored.Limit.GetBytes(), Files: stored.Limit.GetInodes()}
 			}
 			totals[stored.Project] = total

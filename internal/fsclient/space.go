@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -72,14 +71,16 @@ func (c *Client) fetchUsage(ctx context.Context, inode ids.Inode) (*controlpb.Us
 
 // CountProjectInodes returns the current number of linked inodes in a project.
 func (c *Client) CountProjectInodes(ctx context.Context, project uint64) (int64, error) {
-	var inodeCount atomic.Int64
-	err := c.Control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		request := &namespacepb.GetUsageRequest{Group: uint32(shard), Project: project}
-		response, err := leaderclient.Call(ctx, c.Control.GetRouter(), shard, namespacepb.GetUsage, request)
+	responses, err := controlclient.CollectFromShards(ctx, c.Control,
+		func(ctx context.Context, shard ids.GroupID) (*namespacepb.GetUsageResponse, error) {
+			request := &namespacepb.GetUsageRequest{Group: uint32(shard), Project: project}
+			return leaderclient.Call(ctx, c.Control.GetRouter(), shard, namespacepb.GetUsage, request)
+		})
+	var inodeCount int64
+	for _, response := range responses {
 		for _, quota := range response.GetQuotas() {
-			inodeCount.Add(quota.LocalUsage.GetInodes())
+			inodeCount += quota.LocalUsage.GetInodes()
 		}
-		return err
-	})
-	return inodeCount.Load(), err
+	}
+	return inodeCount, err
 }

@@ -28,7 +28,8 @@ const (
 func (n *Node) runHeartbeats(ctx context.Context) {
 	n.registeredNodeID = readRegisteredNodeID(n.options)
 	for ctx.Err() == nil {
-		if err := errors.Join(n.sendHeartbeat(ctx), n.updateMembers(ctx)); err != nil && ctx.Err() == nil {
+		err := errors.Join(n.sendHeartbeat(ctx), n.createSplitTarget(ctx), n.updateMembers(ctx))
+		if err != nil && ctx.Err() == nil {
 			n.options.Logger.Warn("metadata heartbeat failed", "error", err)
 			ctxtime.Sleep(ctx, failureDelay)
 		}
@@ -65,6 +66,7 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		WaitNanoseconds: int64(heartbeatWait),
 
 		RegisteredNodeId: n.registeredNodeID,
+		DiskId:           n.host.GetDiskID(),
 		ConfirmedNs:      n.control.Confirmation.GetTimeNs(),
 	})
 	if fserr.Is(err, fserr.Invalid) {
@@ -137,7 +139,7 @@ func (n *Node) buildGroupReports(isSelected func(multiraft.Status) bool) []*cont
 			GroupId: uint32(group.GetID()), Term: status.Term, LeaderId: uint32(status.Leader.Node),
 			IsSettled: status.IsSettled, NeedsRecovery: n.shards.NeedsRecovery(group.GetID()),
 		}
-		report.RequestCount = group.GetRequestCount()
+		report.RequestCount, report.Split = group.GetRequestCount(), n.shards.GetSplitProgress(group.GetID())
 		for _, member := range status.Members {
 			report.MemberIds = append(report.MemberIds, uint32(member.Node))
 		}

@@ -148,7 +148,7 @@ func Start(options Options) (*Node, error) {
 	n.shards = shard.NewService(shard.Options{
 		Endpoint: options.Endpoint, Logger: options.Logger, Registerer: options.Registerer,
 		LeaseDuration: options.LeaseDuration, Placement: options.DirectoryPlacement, Router: shardRouter{n.client},
-		NeedsRecovery: n.needsRecovery,
+		NeedsRecovery: n.needsRecovery, Splits: splitCluster{n.client},
 	})
 	server.SetScopeGuard(scope.NewMetadataGuard(n.shards.ReadProject, n.shards.ReadProjectID, n.checkSessionOwner))
 	n.backups = backup.NewService(backup.Options{
@@ -301,6 +301,13 @@ func (r shardRouter) IsImpaired(address string) bool { return r.client.IsImpaire
 func (r shardRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	if current := r.client.GetMap(); current != nil {
 		return current.GetShard(slot)
+	}
+	return 0
+}
+
+func (r shardRouter) CountShards() int {
+	if current := r.client.GetMap(); current != nil {
+		return current.Record().Metadata.CountShards()
 	}
 	return 0
 }

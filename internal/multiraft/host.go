@@ -58,6 +58,7 @@ type Host struct {
 
 	nodeID    atomic.Uint32
 	clusterID atomic.Uint64
+	diskID    atomic.Uint64
 	// isRunning is true once the recovery has ended.
 	isRunning atomic.Bool
 	isStalled atomic.Bool
@@ -189,6 +190,7 @@ func (host *Host) finishRound() (effects roundEffects) {
 	if host.ctx.Err() == nil {
 		host.nodeID.Store(uint32(host.node.GetID()))
 		host.clusterID.Store(host.node.GetClusterID())
+		host.diskID.Store(host.node.GetDiskID())
 		host.batcher.releaseIfDue(host.node.Propose)
 		host.node.ProcessOutputs()
 	}

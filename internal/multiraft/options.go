@@ -20,6 +20,9 @@ type StateMachine = statestore.StateMachine
 // CommitObserver is an optional interface of a StateMachine.
 type CommitObserver = statestore.CommitObserver
 
+// WriteObserver is an optional interface of a StateMachine.
+type WriteObserver = statestore.WriteObserver
+
 // Leader is an optional interface of a StateMachine.
 type Leader interface {
 	// Lead runs on its own goroutine once this node leads the group in term and

@@ -2,11 +2,8 @@ package controlclient
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -38,22 +35,6 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) (*
 			return status, err
 		}
 	}
-}
-
-// ForEachShard calls step for every shard of the cached map, and returns the
-// first error. The calls run concurrently and to their ends, so that an
-// unavailable shard does not keep the step from the others.
-func (c *Client) ForEachShard(ctx context.Context, step func(context.Context, ids.GroupID) error) error {
-	var steps errgroup.Group
-	for _, shard := range c.GetMap().GetShards() {
-		steps.Go(func() error {
-			if err := step(ctx, shard); err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
-			return nil
-		})
-	}
-	return steps.Wait()
 }
 
 // WaitUntilDrained waits for the drain of the node with a name or an address.

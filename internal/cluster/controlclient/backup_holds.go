@@ -11,12 +11,10 @@ import (
 
 // ListBackupHolds maps the id of each backup to its records on the shards that hold it. The client must have a map.
 func (c *Client) ListBackupHolds(ctx context.Context) (map[uint64][]*backuppb.Backup, error) {
-	shardHolds := make([][]*backuppb.Backup, len(c.GetMap().GetShards()))
-	err := c.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		request := &backuppb.ListRequest{ShardId: uint32(shard)}
-		response, err := leaderclient.Call(ctx, c.GetRouter(), shard, backuppb.List, request)
-		shardHolds[shard-1] = response.GetBackups()
-		return err
+	shardHolds, err := CollectFromShards(ctx, c, func(ctx context.Context, id ids.GroupID) ([]*backuppb.Backup, error) {
+		request := &backuppb.ListRequest{ShardId: uint32(id)}
+		response, err := leaderclient.Call(ctx, c.GetRouter(), id, backuppb.List, request)
+		return response.GetBackups(), err
 	})
 	holds := make(map[uint64][]*backuppb.Backup)
 	for _, hold := range slices.Concat(shardHolds...) {

@@ -65,16 +65,18 @@ func (c *Client) FetchMarks(
 	return slices.Compact(marks), nil
 }
 
-// checkCoverage verifies that cycle lists every shard of the map.
+// checkCoverage verifies that cycle lists every shard of the map with which it began. The control group publishes
+// no cycle that a split has overlapped, and a later split makes no garbage live.
 func (c *Client) checkCoverage(ctx context.Context, cycle *controlpb.GCCycle) error {
-	clusterMap, err := c.WaitForMap(ctx, 0)
+	clusterMap, err := c.WaitForMap(ctx, ids.MapVersion(cycle.MapVersion))
 	if err != nil {
 		return err
 	}
 	isShard := func(marks *controlpb.ShardMarks, shard ids.GroupID) bool {
 		return ids.GroupID(marks.ShardId) == shard
 	}
-	if shards := clusterMap.GetShards(); !slices.EqualFunc(cycle.Shards, shards, isShard) {
+	shards := clusterMap.GetShards()[:clusterMap.Record().Metadata.CountShardsAt(cycle.MapVersion)]
+	if !slices.EqualFunc(cycle.Shards, shards, isShard) {
 		return fserr.New(fserr.Invalid, "GC cycle %d lists %d shards, expected shards 1 to %d",
 			cycle.Epoch, len(cycle.Shards), len(shards))
 	}

@@ -32,8 +32,9 @@ type SessionState struct {
 // itself, and opens a replacement with a new id when it has expired. It is safe
 // for concurrent use.
 type Session struct {
-	client *Client
-	name   string
+	excludesSplits bool
+	client         *Client
+	name           string
 	// incarnation is that of the map at OpenSession.
 	incarnation string
 	pins        pinTable
@@ -49,7 +50,11 @@ type Session struct {
 // OpenSession fetches the map and opens a session. name identifies the client
 // to operators. ctx limits only the opening.
 func (c *Client) OpenSession(ctx context.Context, name string) (*Session, error) {
-	session := &Session{client: c, name: name, done: make(chan struct{})}
+	return c.openSession(ctx, &Session{name: name})
+}
+
+func (c *Client) openSession(ctx context.Context, session *Session) (*Session, error) {
+	session.client, session.done = c, make(chan struct{})
 	session.pins.counts, session.writers.handleCounts = make(map[ids.Epoch]int), make(map[uint64]int)
 	clusterMap, err := c.RefreshMap(ctx)
 	if err != nil {
@@ -105,6 +110,7 @@ func (s *Session) Close() error {
 func (s *Session) open(ctx context.Context) error {
 	response, err := Call(ctx, s.client, controlpb.OpenSession, &controlpb.OpenSessionRequest{
 		Name: s.name, Nonce: rand.Uint64(), Incarnation: s.incarnation, NewestFormat: uint32(version.NewestFormat),
+		ExcludesSplits: s.excludesSplits,
 	})
 	if err != nil {
 		return err

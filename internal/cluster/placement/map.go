@@ -261,11 +261,14 @@ func (m *Map) GetShards() []ids.GroupID {
 // may be on another node, to which the listed ones redirect.
 func (m *Map) GetReplicaAddresses(group ids.GroupID) []string {
 	metadata := m.record.Metadata
-	if int(group) >= len(metadata.Groups) {
-		return nil
+	var nodeIDs []uint32
+	if int(group) < len(metadata.Groups) {
+		nodeIDs = metadata.Groups[group].NodeIds
+	} else if uint32(group) == metadata.Split.GetTarget() {
+		nodeIDs = metadata.Split.NodeIds
 	}
 	var addresses []string
-	for _, id := range metadata.Groups[group].NodeIds {
+	for _, id := range nodeIDs {
 		if node := metadata.FindNode(id); node != nil {
 			addresses = append(addresses, node.Address)
 		}

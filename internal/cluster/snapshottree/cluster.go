@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -47,14 +46,11 @@ func ListAllSeries(ctx context.Context, control *controlclient.Client) (all []*s
 	if control.GetMap().Record().GetClusterVersion() < version.Format6 {
 		return nil, nil
 	}
-	var mu sync.Mutex
-	err := control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		listed, err := ListShardSeries(ctx, control, shard)
-		mu.Lock()
-		defer mu.Unlock()
-		all = append(all, slices.DeleteFunc(listed, (*snapshotpb.Series).IsEmpty)...)
-		return err
-	})
+	listed, err := controlclient.CollectFromShards(ctx, control,
+		func(ctx context.Context, shard ids.GroupID) ([]*snapshotpb.Series, error) {
+			return ListShardSeries(ctx, control, shard)
+		})
+	all = slices.DeleteFunc(slices.Concat(listed...), (*snapshotpb.Series).IsEmpty)
 	slices.SortFunc(all, func(a, b *snapshotpb.Series) int {
 		return cmp.Or(bytes.Compare(a.Path, b.Path), cmp.Compare(a.Directory, b.Directory))
 	})

@@ -55,6 +55,8 @@ type Cache struct {
 
 	mu     sync.RWMutex
 	shards map[ids.GroupID]*shardLeases
+	// suspendedCounts is shared by all of shards, because a split can move a key during its mutation.
+	suspendedCounts map[leasepb.Key]int
 	// mutationCount is the number of ended mutations. It orders calls against them.
 	mutationCount uint64
 	// missCounts has the lookups that needed a call since the last grant, by entry key and by contents key.
@@ -123,13 +125,13 @@ func (l *inodeLeases) setName(name string, leased leasedName) {
 func NewCache(options Options) *Cache {
 	return &Cache{
 		options: options, shards: make(map[ids.GroupID]*shardLeases), missCounts: make(map[leasepb.Key]uint32),
-		pendingContents: make(map[ids.Inode]bool),
+		pendingContents: make(map[ids.Inode]bool), suspendedCounts: make(map[leasepb.Key]int),
 	}
 }
 
 func (c *Cache) getShardLocked(group ids.GroupID) *shardLeases {
 	if c.shards[group] == nil {
-		c.shards[group] = newShardLeases(group)
+		c.shards[group] = newShardLeases(group, c.suspendedCounts)
 	}
 	return c.shards[group]
 }

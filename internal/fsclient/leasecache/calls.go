@@ -39,6 +39,7 @@ func (c *Cache) beginCallLocked(shard *shardLeases, now time.Duration) CallStart
 	return CallStart{
 		Request: &namespacepb.LeaseRequest{
 			Holder: c.options.HolderID, Acknowledged: shard.acknowledged, MutationCount: c.mutationCount,
+			Group: uint32(shard.group),
 		},
 		shard: shard, sentAt: now, mutationCount: c.mutationCount,
 	}
@@ -222,7 +223,9 @@ func (c *Cache) EndMutation(m *Mutation, response *namespacepb.MutateResponse) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, key := range m.keys {
-		shard, leases := c.findInodeLocked(key.Inode)
+		// After a split, this is another shard than in BeginMutation.
+		shard := c.getShardLocked(c.options.GetShard(key.Inode.Slot()))
+		leases := shard.inodes[key.Inode]
 		if shard.suspendedCounts[key]--; shard.suspendedCounts[key] == 0 {
 			delete(shard.suspendedCounts, key)
 		}
@@ -237,8 +240,7 @@ func (c *Cache) EndMutation(m *Mutation, response *namespacepb.MutateResponse) {
 	c.applyUpdateLocked(m.CallStart, response.GetLease())
 	c.mutationCount++
 	for _, key := range m.keys {
-		shard, _ := c.findInodeLocked(key.Inode)
-		shard.mutated.recordEvent(key, c.mutationCount)
+		c.getShardLocked(c.options.GetShard(key.Inode.Slot())).mutated.recordEvent(key, c.mutationCount)
 	}
 	c.trimLocked(1)
 }

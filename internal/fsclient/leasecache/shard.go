@@ -87,9 +87,9 @@ func (r *recentKeys) mayHaveEventAfter(key leasepb.Key, number uint64) bool {
 	return max(r.numbers[key], r.forgottenNumber) > number
 }
 
-func newShardLeases(group ids.GroupID) *shardLeases {
+func newShardLeases(group ids.GroupID, suspendedCounts map[leasepb.Key]int) *shardLeases {
 	return &shardLeases{
-		group: group, inodes: make(map[ids.Inode]*inodeLeases), suspendedCounts: make(map[leasepb.Key]int),
+		group: group, inodes: make(map[ids.Inode]*inodeLeases), suspendedCounts: suspendedCounts,
 		readerKeys: make(map[ids.Inode]bool),
 	}
 }

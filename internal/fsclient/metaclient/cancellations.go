@@ -16,7 +16,8 @@ import (
 
 // cancellation is a Cancel without a definite result.
 type cancellation struct {
-	shard ids.GroupID
+	// inode routes the mutation. A split can change its shard.
+	inode ids.Inode
 	// sourceDirectory is that of a rename, or 0. It may be on another shard.
 	sourceDirectory ids.Inode
 }
@@ -51,14 +52,14 @@ func (c *Client) cancelMutation(abandoned *AbandonedMutationError) {
 	request := abandoned.Request
 	inode := request.GetRoutingInode()
 	pending := &cancellation{
-		shard: c.getShard(inode), sourceDirectory: ids.Inode(request.GetRename().GetSourceDirectory()),
+		inode: inode, sourceDirectory: ids.Inode(request.GetRename().GetSourceDirectory()),
 	}
 	cancel := &namespacepb.MutateRequest{
 		Id: request.Id, Operation: &namespacepb.MutateRequest_Cancel{Cancel: &namespacepb.Cancel{Inode: uint64(inode)}},
 	}
 	c.cancellations.startCall(c.ctx, pending, func() error {
 		// Any refusal is sufficient: a later sequence or the session's end also excludes request.
-		response, err := leaderclient.Call(c.ctx, c.router, pending.shard, namespacepb.Mutate, cancel)
+		response, err := leaderclient.Call(c.ctx, c.router, c.getShard(inode), namespacepb.Mutate, cancel)
 		if abandoned.isKnown = err == nil || fserr.Is(err, fserr.POSIX); err == nil {
 			abandoned.result.MutateResponse = response
 		}
@@ -70,7 +71,7 @@ func (c *Client) cancelMutation(abandoned *AbandonedMutationError) {
 // or, if it is a directory, its entries.
 func (c *Client) waitForCancellations(ctx context.Context, inode ids.Inode) error {
 	err := c.cancellations.waitForCalls(ctx, c.getBackgroundCallTimeout(), func(other *cancellation) bool {
-		return other.shard == c.getShard(inode) || other.sourceDirectory == inode
+		return c.getShard(other.inode) == c.getShard(inode) || other.sourceDirectory == inode
 	})
 	if err != nil {
 		return fserr.New(fserr.Unavailable,

@@ -57,7 +57,7 @@ func (s *Store) TakeCut(ctx context.Context, delay time.Duration) (*Cut, error) 
 	c.timeNs = s.core.Clock.Now() + int64(delay)
 	cutTime := time.After(delay)
 	ctx, c.stopRenewals = context.WithCancel(ctx)
-	err := c.control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	err := c.forEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		response, err := leaderclient.Call(ctx, c.control.GetRouter(), shard, snapshotpb.PrepareCut, c.getName(shard))
 		if err == nil {
 			c.addresses.Store(shard, response.Address)
@@ -69,6 +69,10 @@ func (s *Store) TakeCut(ctx context.Context, delay time.Duration) (*Cut, error) 
 		<-cutTime
 		s.core.Clock.Observe(c.timeNs + 1)
 		err = c.callAllShards(ctx, snapshotpb.ConfirmCut)
+	}
+	if err == nil {
+		// A later split does not affect the cut, because its parts stay readable.
+		err = c.control.CheckShardCount(ctx, c.clusterMap)
 	}
 	if err == nil {
 		err = c.resolveIntents(ctx)
@@ -101,6 +105,10 @@ func (c *Cut) runRenewals(ctx context.Context) {
 	}
 }
 
+func (c *Cut) forEachShard(ctx context.Context, step func(context.Context, ids.GroupID) error) error {
+	return controlclient.RunOnShards(ctx, c.clusterMap.GetShards(), step)
+}
+
 func (c *Cut) getName(shard ids.GroupID) *snapshotpb.ShardCut {
 	return &snapshotpb.ShardCut{ShardId: uint32(shard), Id: c.id, TimeNs: c.timeNs}
 }
@@ -124,7 +132,7 @@ func callShard[Request, Response any](
 func (c *Cut) callAllShards(
 	ctx context.Context, method *rpc.Method[snapshotpb.ShardCut, snapshotpb.CutResponse],
 ) error {
-	return c.control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	return c.forEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		_, err := callShard(ctx, c, shard, method, c.getName(shard))
 		return err
 	})
@@ -135,7 +143,7 @@ func (c *Cut) resolveIntents(ctx context.Context) error {
 	var mu sync.Mutex
 	var decisions []*shardpb.Decision
 	intents := make(map[ids.GroupID][]*shardpb.IntentRecord)
-	err := c.control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	err := c.forEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		for cursor := []byte(nil); ; {
 			request := &snapshotpb.ReadTransactionsRequest{Cut: c.getName(shard), Cursor: cursor}
 			page, err := callShard(ctx, c, shard, snapshotpb.ReadTransactions, request)
@@ -154,7 +162,7 @@ func (c *Cut) resolveIntents(ctx context.Context) error {
 		return err
 	}
 	committed := listCommittedIntents(intents, decisions)
-	return c.control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	return c.forEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		request := &snapshotpb.ResolveCutRequest{Cut: c.getName(shard), CommittedIndexes: committed[shard]}
 		_, err := callShard(ctx, c, shard, snapshotpb.ResolveCut, request)
 		return err

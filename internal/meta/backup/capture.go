@@ -12,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 )
@@ -107,7 +108,13 @@ func (c *capture) logMarks(ctx context.Context) error {
 		}
 		return logChunk()
 	}
-	err := c.ScanMarks(c.snapshot, 0, func(hash block.Hash) error { return addMark(placement.GetMark(hash)) })
+	record, err := namespace.ReadShardRecord(c.snapshot, c.id)
+	if record.IsFrozen() { // No control group would end the freeze of its restored copy.
+		err = namespace.CheckServing(record, 0)
+	}
+	if err == nil {
+		err = c.ScanMarks(c.snapshot, 0, func(hash block.Hash) error { return addMark(placement.GetMark(hash)) })
+	}
 	if err == nil {
 		err = scanRange(c.snapshot, c.makeKey(seriesMarksTag), c.makeKey(seriesMarksTag+1), newChunkVisitor(addMark))
 	}

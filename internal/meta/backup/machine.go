@@ -32,6 +32,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // commandTag begins this package's log entries. No protobuf message begins with it.
@@ -40,12 +41,12 @@ const commandTag = 0
 // The byte that follows the group's prefix in this package's keys. The
 // namespace's tables are letters.
 const (
-	restoreStateTag  = 0x01
-	backupTag        = 0x02 // backup id
-	marksTag         = 0x03 // backup id, chunk index
-	firstExportedTag = 0x04
-	seriesTag        = 0x04 // slot, directory
-	seriesMarksTag   = 0x05 // slot, directory, mark set, chunk index
+	restoreStateTag  = namespace.TableRestoreState
+	backupTag        = namespace.TableBackup
+	marksTag         = namespace.TableBackupMarks
+	firstExportedTag = namespace.TableSeries
+	seriesTag        = namespace.TableSeries
+	seriesMarksTag   = namespace.TableSeriesMarks
 	endTag           = 0xff
 )
 
@@ -125,6 +126,9 @@ func (m *machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	if err := command.UnmarshalVT(encoded[1:]); err != nil {
 		return nil, fmt.Errorf("decode backup command %d of shard %d: %w", index, m.id, err)
 	}
+	if err := checkOwnership(m.GetShardRecord(), ids.Inode(command.GetUpdateSeries().GetDirectory())); err != nil {
+		return err, nil
+	}
 	switch action := command.Action.(type) {
 	case *backuppb.Command_AddMarks:
 		return nil, m.addMarks(batch, action.AddMarks)
@@ -141,6 +145,18 @@ func (m *machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	}
 	return nil, fmt.Errorf("backup command %d of shard %d has an action that this release does not know",
 		index, m.id)
+}
+
+// checkOwnership fails while the shard is frozen, and if a split has moved directory, which may be 0 (N8).
+func checkOwnership(record *shardpb.ShardRecord, directory ids.Inode) error {
+	switch {
+	case record.IsFrozen():
+		return namespace.CheckServing(record, 0)
+	case directory != 0:
+		return namespace.CheckOwnership(record, directory)
+	default:
+		return nil
+	}
 }
 
 func (m *machine) deleteHold(batch *pebble.Batch, backupID uint64) error {

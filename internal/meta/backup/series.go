@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -150,7 +151,12 @@ func newChunkVisitor(visit func(placement.Mark) error) func(key, value []byte) (
 func (s *Service) listSeries(
 	ctx context.Context, request *snapshotpb.ListSeriesRequest,
 ) (*snapshotpb.ListSeriesResponse, error) {
-	m, term, err := s.confirmLeadership(ctx, request.ShardId)
+	directory, shardID := ids.Inode(request.OnlyDirectory), request.ShardId
+	if clusterMap := s.options.GetMap(); directory != 0 && clusterMap != nil {
+		// A slot only moves to a higher id, and the caller's map may be from before a split.
+		shardID = max(shardID, uint32(clusterMap.GetShard(directory.Slot())))
+	}
+	m, term, err := s.confirmLeadership(ctx, shardID)
 	if err != nil {
 		return nil, err
 	}
@@ -160,10 +166,11 @@ func (s *Service) listSeries(
 		start = m.makeSeriesKey(seriesTag, request.OnlyDirectory)
 		end = append(slices.Clip(start), 0)
 	}
-	return page, m.scanInTerm(term, start, end, func(_, value []byte) (bool, error) {
+	err = m.scanInTerm(term, start, end, func(_, value []byte) (bool, error) {
 		series := new(snapshotpb.Series)
 		page.Series = append(page.Series, series)
 		size += len(value)
 		return size < seriesPageBytes, series.UnmarshalVT(value)
 	})
+	return page, cmp.Or(err, checkOwnership(m.GetShardRecord(), directory))
 }

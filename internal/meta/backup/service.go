@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -83,7 +84,13 @@ func (s *Service) getMachine(shardID uint32) (*machine, error) {
 	if found, ok := s.machines.Load(ids.GroupID(shardID)); ok {
 		return found.(*machine), nil
 	}
-	return nil, fserr.New(fserr.NotLeader, "this node has no replica of shard %d", shardID)
+	err := fserr.New(fserr.NotLeader, "this node has no replica of shard %d", shardID)
+	if clusterMap := s.options.GetMap(); clusterMap != nil {
+		if addresses := clusterMap.GetReplicaAddresses(ids.GroupID(shardID)); len(addresses) > 0 {
+			err.Redirect = addresses[0]
+		}
+	}
+	return nil, err
 }
 
 // confirmLeadership returns the machine of a shard and the term in which this node
@@ -94,7 +101,16 @@ func (s *Service) confirmLeadership(ctx context.Context, shardID uint32) (*machi
 		return nil, 0, err
 	}
 	term, err := m.group.ReadIndex(ctx)
-	return m, term, err
+	if err == nil && m.GetShardRecord() == nil && s.isSplitTarget(shardID) {
+		err = fserr.New(fserr.Unavailable, "shard %d is not active yet", shardID)
+	}
+	return m, term, cmp.Or(err, checkOwnership(m.GetShardRecord(), 0))
+}
+
+// isSplitTarget is true unless the node's map shows that the shard is as old as the cluster.
+func (s *Service) isSplitTarget(shardID uint32) bool {
+	clusterMap := s.options.GetMap()
+	return clusterMap != nil && int(shardID) > clusterMap.Record().GetMetadata().CountShardsAt(1)
 }
 
 // scanTable is scanRange over the keys with a tag. It fails if term has ended,

@@ -16,14 +16,17 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/multirafttest"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // emptyShard is a namespace that gets no commands.
 type emptyShard struct{ shard.StateMachine }
 
-func (emptyShard) Load(pebble.Reader) error     { return nil }
-func (emptyShard) ObserveCommit()               {}
-func (emptyShard) Lead(context.Context, uint64) {}
+func (emptyShard) Load(pebble.Reader) error             { return nil }
+func (emptyShard) ObserveCommit()                       {}
+func (emptyShard) ObserveWrites([]byte)                 {}
+func (emptyShard) GetShardRecord() *shardpb.ShardRecord { return nil }
+func (emptyShard) Lead(context.Context, uint64)         {}
 
 // hookedContext runs hook when a second wait asks for its Done channel.
 type hookedContext struct {
@@ -45,7 +48,7 @@ func TestG2MarkScanThatOutlastsItsReplicaFails(t *testing.T) {
 	cluster := multirafttest.Start(t, multirafttest.Options{
 		NodeCount: nodeCount,
 		Configure: func(index int, node *multirafttest.Node, _ *multiraft.Options) {
-			services[index] = NewService(Options{Endpoint: node.Endpoint})
+			services[index] = NewService(Options{Endpoint: node.Endpoint, GetMap: func() *placement.Map { return nil }})
 		},
 		NewStateMachine: func(index int, group *multiraft.Group) multiraft.StateMachine {
 			return services[index].WrapShard(group, emptyShard{})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
@@ -13,6 +14,10 @@ type SteppedSeries struct{ Shard ids.GroupID }
 
 // ApplyUpdate returns the error of a refusal, or nil, as its result.
 func (s SteppedSeries) ApplyUpdate(batch *pebble.Batch, update *snapshotpb.Update) (any, error) {
+	record, err := namespace.ReadShardRecord(batch, s.Shard)
+	if refusal := checkOwnership(record, ids.Inode(update.Directory)); refusal != nil || err != nil {
+		return refusal, err
+	}
 	return (&machine{id: s.Shard}).applySeriesUpdate(batch, update)
 }
 

@@ -65,7 +65,7 @@ func (l *leader) adoptCluster(
 		return nil, err
 	}
 	// The restored shards have the format of the backup, which may be older.
-	if err := l.shards.raiseFormat(ctx, l.getMap().GetClusterVersion()); err != nil {
+	if err := l.shards.listCurrent().raiseFormat(ctx, l.getMap().GetClusterVersion()); err != nil {
 		return nil, err
 	}
 	if err := l.mergeLostRevocations(ctx, request.Map.RevokedNames); err != nil {
@@ -76,7 +76,7 @@ func (l *leader) adoptCluster(
 		request.Map.RestoredNs = max(l.shards.client.Endpoint().Clock.Now(), request.Map.RestoredNs+1)
 	}
 	floor := computeAdoptionFloor(request, time.Now())
-	err := l.shards.raiseCounters(ctx, floor, 0)
+	err := l.shards.listCurrent().raiseCounters(ctx, floor, 0)
 	if err == nil {
 		_, err = l.propose(ctx, &controlpb.Command{
 			Operation: &controlpb.Command_AdoptCluster{
@@ -89,7 +89,7 @@ func (l *leader) adoptCluster(
 
 // raiseCounters raises the epoch and the project generation of every shard to floor, and its inode
 // counters to inodeCounterFloor. It ends the sessions below floor.
-func (c *shardClient) raiseCounters(ctx context.Context, floor, inodeCounterFloor uint64) error {
+func (c shardSet) raiseCounters(ctx context.Context, floor, inodeCounterFloor uint64) error {
 	return c.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		// A scope outlives the lost cluster, whose inode numbers a restore reuses.
 		advance := &namespacepb.AdvanceEpochRequest{
@@ -118,6 +118,12 @@ func buildAdoptedMap(current *controlpb.ClusterMap, adoption *controlpb.Adoption
 	adopted := adoption.Map.CloneVT()
 	adopted.ReplacedClusterId, adopted.ClusterFormat = current.ClusterId, current.ClusterFormat
 	adopted.Metadata = current.Metadata.CloneVT()
+	if restored := adoption.Map.Metadata; restored.HasSplits() {
+		// The last shard counts as split off, so that the cluster keeps refusing old clients.
+		shardCount := adopted.Metadata.CountShards()
+		adopted.Metadata.SlotShards = restored.DivideSlots(shardCount)
+		adopted.Metadata.Groups[shardCount].CreatedVersion = 1
+	}
 	raiseMapVersion(adopted, adoption.Floor)
 	return adopted
 }

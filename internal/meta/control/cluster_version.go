@@ -27,7 +27,7 @@ func (l *leader) runUpgrade() {
 }
 
 func (l *leader) raiseClusterVersion(format version.Format) error {
-	if err := l.shards.raiseFormat(l.ctx, format); err != nil {
+	if err := l.shards.listCurrent().raiseFormat(l.ctx, format); err != nil {
 		return err
 	}
 	err := l.editMap(l.ctx, func(editor *membership.Editor) error {
@@ -41,7 +41,7 @@ func (l *leader) raiseClusterVersion(format version.Format) error {
 }
 
 // raiseFormat returns once every shard has logged format.
-func (c *shardClient) raiseFormat(ctx context.Context, format version.Format) error {
+func (c shardSet) raiseFormat(ctx context.Context, format version.Format) error {
 	return c.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		request := &namespacepb.RaiseFormatRequest{Group: uint32(shard), FormatVersion: uint32(format)}
 		_, err := leaderclient.Call(ctx, c.client.GetRouter(), shard, namespacepb.RaiseFormat, request)

@@ -9,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -68,11 +69,11 @@ func (l *leader) runCollector() {
 			return
 		}
 		l.logFailure("raise the epoch to the stamps of a lost cluster", l.raiseEpochToLostStamps())
-		start, mapVersion := time.Now(), l.getMap().GetVersion()
+		start, shards := time.Now(), l.shards.listCurrent()
 		markStart, position := start, markPosition{}
-		cycle, err := gc.RunCycle(l.ctx, l, l.shards, retention, func(ctx context.Context) error {
+		cycle, err := gc.RunCycle(l.ctx, l, shards, retention, func(ctx context.Context) error {
 			markStart = time.Now()
-			if err := l.trimHistory(ctx); err != nil {
+			if err := l.trimHistory(ctx, shards); err != nil {
 				return err
 			}
 			position = markPosition{startTime: markStart, freedBytes: l.shards.freedBytes.Load()}
@@ -93,11 +94,14 @@ func (l *leader) runCollector() {
 		duration := time.Since(start)
 		if markDuration = time.Since(markStart); err == nil {
 			cycle.DurationNanoseconds, cycle.IsRequested = int64(duration), isRequested
-			cycle.MapVersion = mapVersion
+			cycle.MapVersion = uint64(shards.clusterMap.Version())
 			l.setColdEpoch(cycle)
 			_, err = l.propose(l.ctx, &controlpb.Command{
 				Operation: &controlpb.Command_CompleteCycle{CompleteCycle: cycle},
 			})
+		}
+		if errors.Is(err, controlclient.ErrShardSplit) {
+			continue
 		}
 		l.metrics.recordCycle(duration, err)
 		if err == nil {

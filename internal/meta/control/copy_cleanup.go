@@ -29,8 +29,9 @@ func (l *leader) cleanUpCopies() error {
 }
 
 func (l *leader) listAbandonedNames() ([]*shardpb.TemporaryName, error) {
-	names := make([][]*shardpb.TemporaryName, l.shards.Count())
-	err := l.shards.ForEach(l.ctx, func(ctx context.Context, shard ids.GroupID) error {
+	shards := l.shards.listCurrent()
+	names := make([][]*shardpb.TemporaryName, shards.Count())
+	err := shards.ForEach(l.ctx, func(ctx context.Context, shard ids.GroupID) error {
 		response, err := leaderclient.Call(ctx, l.shards.client.GetRouter(), shard, shardpb.ListAbandonedNames,
 			&shardpb.ListAbandonedNamesRequest{Group: uint32(shard)})
 		names[shard-1] = response.GetNames()

@@ -20,8 +20,8 @@ import (
 )
 
 // trimHistory is the gc.BeforeMark step of every cycle.
-func (l *leader) trimHistory(ctx context.Context) error {
-	histories, err := gc.ListHistories(ctx, l.shards)
+func (l *leader) trimHistory(ctx context.Context, shards shardSet) error {
+	histories, err := gc.ListHistories(ctx, shards)
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func (l *leader) discardHistory(
 	maxSize := gc.ComputeHistoryLimit(histories, unit, excessSize, minSize)
 	for _, history := range histories {
 		initialBytes, initialCount := history.GetSize(gc.HistoryBytes), history.GetSize(gc.HistoryItems)
-		err := history.Trim(ctx, l.shards, unit, maxSize)
+		err := history.Trim(ctx, l.shards.listCurrent(), unit, maxSize)
 		if discardedCount := initialCount - history.GetSize(gc.HistoryItems); discardedCount > 0 {
 			remainingBytes := history.GetSize(gc.HistoryBytes)
 			discardedBytes := max(initialBytes-remainingBytes, 0)

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	mathrand "math/rand/v2"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/limits"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
@@ -63,6 +65,9 @@ type leader struct {
 	// busyShardIDs and largeShardIDs should get no new directories.
 	busyShardIDs, largeShardIDs watch.Value[[]uint32]
 
+	// shardInodeCounts is indexed by shard id minus 1. growthDelay is why the next split has not begun, or nil.
+	shardInodeCounts watch.Value[[]int64]
+	growthDelay      watch.Value[error]
 	// confirmation outlives the term.
 	confirmation *Confirmation
 	// replacementError is set while storage nodes use a restore that has replaced this metadata.
@@ -95,6 +100,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		gcRequests:   make(chan time.Duration),
 	}
 	l.shards.leaderID, l.shards.getElapsed = mathrand.Uint64(), l.getElapsed
+	l.shards.readMap = l.readConfirmedMap
 	l.shards.Reclaimer = gc.NewReclaimer(ctx, l.shards.sendReclaim, reclaimTimeout)
 	for s.view.Load().clusterMap == nil {
 		err := l.bootstrapCluster(s.options.InitialLayout)
@@ -120,6 +126,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		l.runUpgrade,
 		l.runRecoveries,
 		l.runMapAnnouncements,
+		l.runShardGrowth,
 	} {
 		loops.Go(loop)
 	}
@@ -171,6 +178,11 @@ func (l *leader) confirmLeadership(ctx context.Context) error {
 	return err
 }
 
+func (l *leader) readConfirmedMap(ctx context.Context) (*controlpb.ClusterMap, error) {
+	err := l.confirmLeadership(ctx)
+	return l.getMap(), err
+}
+
 // checkIncarnation refuses a process that knew metadata which has been lost.
 // Its sessions, inode numbers and version numbers may since have been reused.
 func (l *leader) checkIncarnation(ctx context.Context, incarnation string) error {
@@ -210,7 +222,7 @@ func (l *leader) waitForView(ctx context.Context, waitNanoseconds int64, conditi
 }
 
 func (l *leader) logFailure(operation string, err error) {
-	if err != nil && l.ctx.Err() == nil {
+	if err != nil && l.ctx.Err() == nil && !errors.Is(err, controlclient.ErrShardSplit) {
 		l.logger.Warn("control operation failed", "operation", operation, "error", err)
 	}
 }

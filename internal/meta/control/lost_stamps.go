@@ -23,5 +23,5 @@ func (l *leader) raiseEpochToLostStamps() error {
 	if adoptionEpoch == 0 || epoch <= l.GetEpoch() {
 		return nil
 	}
-	return gc.AdvanceEpoch(l.ctx, l, l.shards, epoch)
+	return gc.AdvanceEpoch(l.ctx, l, l.shards.listCurrent(), epoch)
 }

@@ -13,7 +13,7 @@ import (
 
 // recoverQuotaLimits copies the limits of an intact shard to the root shard, if that has lost commits. Its outdated
 // limits would otherwise replace those of all shards. hasLostCommits is indexed by shard id minus 1.
-func (c *shardClient) recoverQuotaLimits(ctx context.Context, hasLostCommits []bool) error {
+func (c shardSet) recoverQuotaLimits(ctx context.Context, hasLostCommits []bool) error {
 	current := c.client.GetMap()
 	rootShard, intactShard := current.GetShard(ids.RootInode.Slot()), ids.GroupID(1+slices.Index(hasLostCommits, false))
 	if !hasLostCommits[rootShard-1] || intactShard == 0 || current.Record().GetClusterVersion() < version.Format5 {

@@ -59,15 +59,16 @@ func (l *leader) recoverCluster(ctx context.Context) error {
 			return err
 		}
 	}
-	groupCount := 1 + l.shards.Count()
+	shards := l.shards.listCurrent()
+	groupCount := 1 + shards.Count()
 	epochs, generations := make([]uint64, groupCount), make([]uint64, groupCount)
 	epochs[ids.ControlGroup], generations[ids.ControlGroup] = uint64(l.GetEpoch()), multiraft.GetGeneration(l.term)
 	// A heartbeat may predate the last recovery, so these responses decide whether another is needed.
 	clusterMap, needsRecovery := l.getMap(), make([]bool, groupCount)
 	needsRecovery[ids.ControlGroup] = l.checkRecovered() != nil
-	hasLostCommits := make([]bool, l.shards.Count())
+	hasLostCommits := make([]bool, shards.Count())
 	// The generations are read first, so that a loss during the later steps causes another recovery.
-	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	err := shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		request := &namespacepb.AdvanceEpochRequest{Group: uint32(shard)}
 		response, err := leaderclient.Call(ctx, l.shards.client.GetRouter(), shard, namespacepb.AdvanceEpoch, request)
 		epochs[shard], generations[shard] = response.GetEpoch(), multiraft.GetGeneration(response.GetTerm())
@@ -81,21 +82,24 @@ func (l *leader) recoverCluster(ctx context.Context) error {
 		return err
 	}
 	// A shard may have lost the entry that raised its format.
-	if err := l.shards.raiseFormat(ctx, l.getMap().GetClusterVersion()); err != nil {
+	if err := shards.raiseFormat(ctx, l.getMap().GetClusterVersion()); err != nil {
 		return err
 	}
-	if err := l.shards.recoverQuotaLimits(ctx, hasLostCommits); err != nil {
+	if err := shards.recoverQuotaLimits(ctx, hasLostCommits); err != nil {
 		return err
 	}
 	floor := max(uint64(time.Now().UnixMilli()), max(slices.Max(epochs), l.getMap().GetVersion())+adoptionMargin)
-	if err := l.shards.raiseCounters(ctx, floor, floor); err != nil {
+	if err := shards.raiseCounters(ctx, floor, floor); err != nil {
 		return err
 	}
 	// Any later leader now gets a higher floor, so the shards refuse this repair once they have seen the next.
 	if err := l.confirmLeadership(ctx); err != nil {
 		return err
 	}
-	if err := treerepair.Run(ctx, l.shards, floor, l.logger); err != nil {
+	if err := treerepair.Run(ctx, shards, floor, l.logger); err != nil {
+		return err
+	}
+	if err := shards.checkCount(ctx); err != nil {
 		return err
 	}
 	_, err = l.propose(ctx, &controlpb.Command{

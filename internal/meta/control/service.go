@@ -129,6 +129,8 @@ func NewService(server *rpc.Server, options Options) *Service {
 	controlpb.GetStatus.Handle(server, serveOnLeader(s, (*leader).getConfirmedStatus))
 	controlpb.SetNodeState.Handle(server, serveOnLeader(s, (*leader).setNodeState))
 	controlpb.SetReplicaCount.Handle(server, serveOnLeader(s, (*leader).setReplicaCount))
+	controlpb.GrowShards.Handle(server, serveOnLeader(s, (*leader).growShards))
+	controlpb.CommitSplit.Handle(server, serveOnLeader(s, (*leader).commitSplit))
 	controlpb.SetCoding.Handle(server, serveOnLeader(s, (*leader).setCoding))
 	controlpb.SetLimit.Handle(server, serveOnLeader(s, (*leader).setLimit))
 	controlpb.ListLimits.Handle(server, serveOnLeader(s, (*leader).listLimits))

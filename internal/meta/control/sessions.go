@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -51,6 +52,8 @@ func (l *leader) openSession(
 	if l.getMap().GetClusterVersion() < version.Format3 {
 		request.NewestFormat = 0 // A replica of release 0.4.0 would not store it.
 	}
+	request.ExcludesSplits = request.ExcludesSplits && l.getMap().GetClusterVersion() >= version.Format7 &&
+		rpc.GetPeer(ctx).Role == pki.RoleAdmin
 	certificates := []*controlpb.CertificateRecord{controlpb.NewCertificateRecord(rpc.GetPeerCertificate(ctx))}
 	if _, err := l.recordNames(ctx, &controlpb.RecordNamesRequest{Certificates: certificates}); err != nil {
 		return nil, err
@@ -155,7 +158,7 @@ func (l *leader) runSessionEnds() {
 }
 
 func (l *leader) propagateSessionEnds(ended []uint64, endedBelow ids.SessionID) error {
-	err := EndSessionsOnShards(l.ctx, l.shards, ended, endedBelow)
+	err := EndSessionsOnShards(l.ctx, l.shards.listCurrent(), ended, endedBelow)
 	if err != nil {
 		return err
 	}

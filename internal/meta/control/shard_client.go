@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -19,7 +20,7 @@ const (
 	probeTimeout   = 5 * time.Second
 )
 
-// shardClient calls the leaders of the shards. It implements gc.Shards, treerepair.Shards and SessionShards.
+// shardClient calls the leaders of the shards.
 type shardClient struct {
 	*gc.Reclaimer
 	client *controlclient.Client
@@ -29,12 +30,36 @@ type shardClient struct {
 	getElapsed func() time.Duration
 	// freedBytes is the sum of all ReclaimResponse.FreedBytes.
 	freedBytes atomic.Int64
+	// readMap is a linearizable read.
+	readMap func(context.Context) (*controlpb.ClusterMap, error)
 }
 
-func (c *shardClient) Count() int { return len(c.client.GetMap().GetShards()) }
+// shardSet is the shards of one version of the map. It implements gc.Shards, treerepair.Shards and SessionShards.
+type shardSet struct {
+	*shardClient
+	clusterMap *placement.Map
+}
 
-func (c *shardClient) ForEach(ctx context.Context, step func(context.Context, ids.GroupID) error) error {
-	return c.client.ForEachShard(ctx, step)
+func (c *shardClient) listCurrent() shardSet { return shardSet{c, c.client.GetMap()} }
+
+func (c shardSet) Count() int { return c.clusterMap.Record().Metadata.CountShards() }
+
+func (c shardSet) ListShards() []ids.GroupID { return c.clusterMap.GetShards() }
+
+// ForEach fails with controlclient.ErrShardSplit unless the steps have covered all slots (N10).
+func (c shardSet) ForEach(ctx context.Context, step func(context.Context, ids.GroupID) error) error {
+	if err := controlclient.RunOnShards(ctx, c.ListShards(), step); err != nil {
+		return err
+	}
+	return c.checkCount(ctx)
+}
+
+func (c shardSet) checkCount(ctx context.Context) error {
+	current, err := c.readMap(ctx)
+	if err == nil && current.Metadata.CountShards() != c.Count() {
+		return controlclient.ErrShardSplit
+	}
+	return err
 }
 
 func (c *shardClient) AdvanceEpoch(ctx context.Context, shard ids.GroupID, epoch, fence ids.Epoch) error {
@@ -76,7 +101,9 @@ func (c *shardClient) BuildMarks(
 func (c *shardClient) probeMarks(ctx context.Context, cycle *controlpb.GCCycle) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return c.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	return controlclient.RunOnShards(ctx, c.client.GetMap().GetShards()[:len(cycle.GetShards())], func(
+		ctx context.Context, shard ids.GroupID,
+	) error {
 		marks := cycle.Shards[shard-1]
 		_, _, err := controlpb.GetMarks.Call(ctx, c.client.Endpoint().Pool, marks.Address,
 			&controlpb.GetMarksRequest{SetId: marks.SetId}, nil)
@@ -108,8 +135,6 @@ func (c *shardClient) getAttributes(ctx context.Context, inode ids.Inode) (*name
 		namespacepb.GetInode, request)
 	return response.GetState().GetAttributes(), err
 }
-
-func (c *shardClient) ListShards() []ids.GroupID { return c.client.GetMap().GetShards() }
 
 func (c *shardClient) GetShard(inode ids.Inode) ids.GroupID {
 	return c.client.GetMap().GetShard(inode.Slot())

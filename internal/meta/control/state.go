@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -148,6 +149,10 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 	case *controlpb.Command_RaiseHorizon:
 		next.horizon = max(next.horizon, min(ids.Epoch(operation.RaiseHorizon), next.epoch))
 	case *controlpb.Command_CompleteCycle:
+		if layout := next.clusterMap.GetMetadata(); layout.HasSplits() &&
+			len(operation.CompleteCycle.Shards) != layout.CountShards() {
+			return controlclient.ErrShardSplit, nil // G2
+		}
 		if operation.CompleteCycle.Epoch > max(next.cycle.GetEpoch(), s.adoptionEpoch) {
 			next.cycle = operation.CompleteCycle
 		}
@@ -176,7 +181,10 @@ func (s *state) updateMap(batch *pebble.Batch, delta *controlpb.ClusterMap) (any
 		return fserr.New(fserr.Unavailable, "map update has base version %d, but the map has version %d",
 			delta.BaseVersion, current), nil
 	}
-	var refusal error
+	refusal := s.checkNewSplitLocked(next.clusterMap, delta)
+	if refusal != nil {
+		return refusal, nil
+	}
 	if next.clusterMap, refusal = next.clusterMap.ApplyDelta(delta); refusal != nil {
 		return refusal, nil
 	}
@@ -234,10 +242,14 @@ func (s *state) openSession(batch *pebble.Batch, request *controlpb.OpenSessionR
 	if len(s.sessions) >= maxSessionCount {
 		return fserr.New(fserr.Overloaded, "the cluster has the maximum of %d sessions", maxSessionCount), nil
 	}
+	if version.Format(request.NewestFormat) < version.Format7 && s.view.Load().clusterMap.GetMetadata().HasSplits() {
+		return fserr.New(fserr.Conflict, "this client is too old for a cluster whose shards were split; "+
+			"upgrade it to release 0.6.0 or later"), nil
+	}
 	s.lastSessionID++
 	record := &controlpb.SessionRecord{
 		Id: uint64(s.lastSessionID), Name: request.Name, Nonce: request.Nonce, Owner: request.Owner,
-		NewestFormat: request.NewestFormat,
+		NewestFormat: request.NewestFormat, ExcludesSplits: request.ExcludesSplits,
 	}
 	s.addSession(record)
 	err := errors.Join(writeRecord(batch, makeSessionKey(record.Id), record), s.writeCounters(batch))

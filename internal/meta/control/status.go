@@ -35,6 +35,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 		Epoch:           uint64(counters.epoch),
 		Horizon:         uint64(counters.horizon),
 		Cycle:           counters.cycle,
+		Growth:          l.describeGrowth(current),
 		Coding:          coding.SumStatus(current),
 	}
 	problems.CheckMetadata(current)

@@ -20,6 +20,9 @@ func NewSteppedState() SteppedState {
 // GetEpoch returns the epoch that sessions learn.
 func (s SteppedState) GetEpoch() ids.Epoch { return s.view.Load().epoch }
 
+// GetMap returns the logged cluster map, or nil.
+func (s SteppedState) GetMap() *controlpb.ClusterMap { return s.view.Load().clusterMap }
+
 // GetCycle returns the last completed GC cycle, or nil.
 func (s SteppedState) GetCycle() *controlpb.GCCycle { return s.view.Load().cycle }
 

@@ -72,21 +72,25 @@ func (l *leader) runUsageAggregation() {
 	var reports quota.Reports
 	var unavailable []ids.GroupID
 	for ctxtime.Sleep(l.ctx, usageInterval) {
-		answers, err := l.fetchUsage(unavailable)
-		unavailable = slices.DeleteFunc(slices.Clone(l.shards.ListShards()[:len(answers)]),
+		shards := l.shards.listCurrent()
+		answers, err := l.fetchUsage(shards, unavailable)
+		if shards.Count() != l.getMap().GetMetadata().CountShards() {
+			continue // The answers may lack the usage that a split has moved.
+		}
+		unavailable = slices.DeleteFunc(shards.ListShards(),
 			func(shard ids.GroupID) bool { return answers[shard-1] != nil })
 		if len(unavailable) < len(answers) {
 			rootShard := l.shards.GetShard(ids.RootInode)
-			err = errors.Join(err, l.distributeUsage(reports.CompleteRound(answers, rootShard), unavailable))
+			err = errors.Join(err, l.distributeUsage(shards, reports.CompleteRound(answers, rootShard), unavailable))
 		}
 		l.logFailure("aggregate usage", err)
 	}
 }
 
 // fetchUsage returns the report of each shard, or nil. It waits only briefly for those that were unavailable before.
-func (l *leader) fetchUsage(unavailable []ids.GroupID) ([]*namespacepb.GetUsageResponse, error) {
-	answers := make([]*namespacepb.GetUsageResponse, l.shards.Count())
-	return answers, l.shards.ForEach(l.ctx, func(ctx context.Context, shard ids.GroupID) error {
+func (l *leader) fetchUsage(shards shardSet, unavailable []ids.GroupID) ([]*namespacepb.GetUsageResponse, error) {
+	answers := make([]*namespacepb.GetUsageResponse, shards.Count())
+	return answers, shards.ForEach(l.ctx, func(ctx context.Context, shard ids.GroupID) error {
 		timeout := usageTimeout
 		if slices.Contains(unavailable, shard) {
 			timeout = usageInterval
@@ -101,7 +105,9 @@ func (l *leader) fetchUsage(unavailable []ids.GroupID) ([]*namespacepb.GetUsageR
 	})
 }
 
-func (l *leader) distributeUsage(reports []*namespacepb.GetUsageResponse, unavailable []ids.GroupID) error {
+func (l *leader) distributeUsage(
+	shards shardSet, reports []*namespacepb.GetUsageResponse, unavailable []ids.GroupID,
+) error {
 	ctx, cancel := context.WithTimeout(l.ctx, usageTimeout)
 	defer cancel()
 	var inodeCount int64
@@ -111,12 +117,13 @@ func (l *leader) distributeUsage(reports []*namespacepb.GetUsageResponse, unavai
 		inodeCount += inodeCounts[index]
 	}
 	l.largeShardIDs.Store(membership.ListLargeShards(inodeCounts))
+	l.shardInodeCounts.Store(inodeCounts)
 	l.inodeCount.Store(inodeCount)
 
 	rootShard := l.shards.GetShard(ids.RootInode)
 	l.projects.Store(new(quota.SumProjects(reports, rootShard)))
 	updates := quota.PlanUpdates(reports, rootShard, unavailable...)
-	return l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	return shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		for _, update := range updates[shard-1] {
 			if err := l.shards.setQuota(ctx, update); err != nil {
 				return err

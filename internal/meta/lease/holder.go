@@ -11,6 +11,8 @@ import (
 
 const (
 	maxHolders = 1 << 16
+	// registrationBits bounds the registrations of one Leader.
+	registrationBits = 40
 	// A holder with maxUnacknowledgedRecalls gets no extension, and is removed once it has expired.
 	maxUnacknowledgedRecalls = 4096
 	// holderRetention is how long after its expiry a holder can revalidate its leases.

@@ -159,6 +159,11 @@ func (l *Leader) grantValues(
 	if request.GetHolder() == 0 || l.duration == 0 || !l.isFormatSupported() {
 		return nil
 	}
+	// A client with the map from before a split would record the update under the source.
+	if machine := l.options.Machine; machine.GetShardRecord().FreezeCount > 0 &&
+		ids.GroupID(request.Group) != machine.GetGroup() {
+		return nil
+	}
 	o := &offer{
 		table: &l.table, start: l.beginRead(), reader: l.newReader(),
 		holder: HolderID(request.Holder), mutationCount: request.MutationCount,

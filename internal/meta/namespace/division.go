@@ -26,13 +26,6 @@ type Division struct {
 	Emit func(target ids.GroupID, key, value []byte)
 }
 
-// EmitToAll copies a record to every target.
-func (d Division) EmitToAll(key, value []byte) {
-	for _, target := range d.Targets {
-		d.Emit(target, key, value)
-	}
-}
-
 // Divider computes the records of the targets of a Division.
 type Divider struct {
 	Division
@@ -60,19 +53,16 @@ func (d *Divider) addPrefix(suffix []byte) key {
 
 // DivideRecord must receive all records of the source, in key order.
 func (d *Divider) DivideRecord(suffix, value []byte) error {
-	switch k := d.addPrefix(suffix); k.getTable() {
-	case tablePastAttributes, tableTemporaryName, tablePartitionLayout, tableHeldBlock, tableDeletedEntry, tableEntry,
-		tableHold, tableLock, tablePageReferences, tablePage, tableVersion, tableXattr:
-		d.Emit(d.GetTarget(k.getInode().Slot()), suffix, value)
-	case tableInode:
-		return d.divideInode(d.GetTarget(k.getInode().Slot()), suffix, value)
-	case tableSlot:
-		d.Emit(d.GetTarget(ids.Slot(k.getNumber(tableKeyLength))), suffix, value)
-	case tableSession:
-		d.divideSessionRow(suffix, value)
-	case tableHistoryClock, tableEndedSessions:
-		d.EmitToAll(suffix, value)
-	case tableDecision, tableMove: // The participants and the client of those ask the source.
+	k := d.addPrefix(suffix)
+	if slot, hasSlot := k.getSlot(); hasSlot {
+		return d.divideSlotRecord(d.GetTarget(slot), suffix, value)
+	}
+	switch k.getTable() {
+	case TableBackup, tableSession, tableHistoryClock, tableEndedSessions:
+		for _, target := range d.Targets {
+			d.Emit(target, suffix, value)
+		}
+	case TableBackupMarks, tableDecision, tableMove: // Any shard's marks protect a block, and the rest is asked here.
 		d.Emit(d.Source, suffix, value)
 	case tableIntent:
 		return ErrUnresolvedIntent
@@ -123,29 +113,36 @@ func divideMessage[Record any, Pointer interface {
 	return nil
 }
 
-func (d *Divider) divideInode(target ids.GroupID, suffix, value []byte) error {
-	inode := new(shardpb.InodeRecord)
-	if err := inode.UnmarshalVT(value); err != nil {
-		return err
-	}
-	if attributes := inode.GetAttributes(); attributes.GetProject() != 0 && attributes.PartitionOf == 0 {
-		id := targetProject{target, attributes.Project}
-		d.usages[id] = cmp.Or(d.usages[id], new(namespacepb.Usage))
-		byteCount, inodeCount := getCountedUsage(inode)
-		d.usages[id].Bytes += byteCount
-		d.usages[id].Inodes += inodeCount
+func (d *Divider) divideSlotRecord(target ids.GroupID, suffix, value []byte) error {
+	if table(suffix[0]) == tableInode {
+		inode := new(shardpb.InodeRecord)
+		if err := inode.UnmarshalVT(value); err != nil {
+			return err
+		}
+		if id := (targetProject{target, inode.GetAttributes().GetProject()}); id.project != 0 {
+			d.usages[id] = addCountedUsage(d.usages[id], inode, 1)
+		}
 	}
 	d.Emit(target, suffix, value)
 	return nil
 }
 
-func (d *Divider) divideSessionRow(suffix, value []byte) {
-	switch row := suffix[1+numberLength:]; row[0] {
-	case sessionRowOwned:
-		d.Emit(d.GetTarget(d.addPrefix(row[1:]).getInode().Slot()), suffix, value)
-	default:
-		d.EmitToAll(suffix, value)
+// addCountedUsage adds sign times the usage of inode to usage, which may be nil.
+func addCountedUsage(usage *namespacepb.Usage, inode *shardpb.InodeRecord, sign int64) *namespacepb.Usage {
+	if usage = cmp.Or(usage, new(namespacepb.Usage)); inode.Attributes.PartitionOf == 0 {
+		byteCount, inodeCount := getCountedUsage(inode)
+		usage.Bytes, usage.Inodes = usage.Bytes+sign*byteCount, usage.Inodes+sign*inodeCount
 	}
+	return usage
+}
+
+// setLocalUsage counts the rest of the former local usage as remote.
+func setLocalUsage(quota *namespacepb.Quota, local *namespacepb.Usage) {
+	quota.RemoteUsage = &namespacepb.Usage{
+		Bytes:  quota.RemoteUsage.GetBytes() + quota.LocalUsage.GetBytes() - local.Bytes,
+		Inodes: quota.RemoteUsage.GetInodes() + quota.LocalUsage.GetInodes() - local.Inodes,
+	}
+	quota.LocalUsage = local
 }
 
 func (d *Divider) selectItems(target ids.GroupID, items []*shardpb.RetiredItem) []*shardpb.RetiredItem {
@@ -178,12 +175,8 @@ func (d *Divider) selectProjectHistory(target ids.GroupID, history *namespacepb.
 
 // selectQuota counts the usage of the other targets as remote, so that the limit holds before their first report.
 func (d *Divider) selectQuota(target ids.GroupID, quota *namespacepb.Quota) bool {
-	local := cmp.Or(d.usages[targetProject{target, quota.Project}], new(namespacepb.Usage))
-	quota.RemoteUsage = &namespacepb.Usage{
-		Bytes:  quota.RemoteUsage.GetBytes() + quota.LocalUsage.GetBytes() - local.Bytes,
-		Inodes: quota.RemoteUsage.GetInodes() + quota.LocalUsage.GetInodes() - local.Inodes,
-	}
-	if quota.LocalUsage = local; target != d.GetTarget(ids.RootInode.Slot()) {
+	setLocalUsage(quota, cmp.Or(d.usages[targetProject{target, quota.Project}], new(namespacepb.Usage)))
+	if target != d.GetTarget(ids.RootInode.Slot()) {
 		quota.FormerLimit = nil
 	}
 	return !isEmptyQuota(quota)

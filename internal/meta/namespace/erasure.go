@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"errors"
 	"slices"
 	"syscall"
 
@@ -21,8 +20,6 @@ import (
 const (
 	// maxSearchedRecords bounds the work of a page of FindReferences.
 	maxSearchedRecords = 1 << 15
-	// maxErasureItems bounds how long an EraseHistory command delays the log.
-	maxErasureItems = 2048
 )
 
 // blockTables are in the order in which a hash moves: from the newest version to a retired one.
@@ -113,6 +110,9 @@ func containsSorted(sorted []uint64, value uint64) bool {
 
 // FindReferences implements the call of that name.
 func (r Reader) FindReferences(request *shardpb.FindReferencesRequest) (_ *shardpb.FindReferencesResponse, err error) {
+	if err := r.checkPruned(); err != nil {
+		return nil, err
+	}
 	var tables []table
 	if len(request.Marks) > 0 {
 		tables = slices.Clone(blockTables)
@@ -175,79 +175,32 @@ func (e *execution) eraseHistory(request *shardpb.EraseHistoryRequest) (err erro
 			return fserr.FromErrno(syscall.EBUSY)
 		}
 	}
-	itemCount := 0
-	eraseRecord := func(k key, value []byte) (bool, error) {
-		eraseItems := e.eraseFromQueue
-		if k.getTable() == tableHistoryBatch {
-			eraseItems = e.eraseFromBatch
-		}
-		visitedCount, err := eraseItems(request, k, value)
-		itemCount += max(visitedCount, 1)
-		return itemCount >= maxErasureItems, err
-	}
-	tables := []table{tableRetirement, tableHistoryBatch}
 	cursor := request.Cursor
 	if len(cursor) == 0 {
 		cursor = e.makeQueueKey(queueHistory)[len(e.prefix):]
 	}
-	e.result.ResumeKey, err = e.scanTables(e.batch, tables, nil, cursor, eraseRecord)
+	e.result.ResumeKey, err = e.removeRetiredItems(cursor, func(item *shardpb.RetiredItem) (bool, error) {
+		return e.eraseItem(request, item)
+	})
 	return err
 }
 
-func (e *execution) eraseFromQueue(request *shardpb.EraseHistoryRequest, k key, value []byte) (int, error) {
-	retirement, err := decodeRecord[shardpb.RetirementRecord](k, value)
-	if err != nil {
-		return 0, err
-	}
-	itemCount := len(retirement.Items)
-	if retirement.Items, _, err = e.eraseItems(request, retirement.Items); len(retirement.Items) == itemCount {
-		return itemCount, err
-	}
-	return itemCount, errors.Join(err, writeRecord(e.batch, k, retirement))
-}
-
-// eraseFromBatch keeps an emptied batch, which the project's history may name as its oldest.
-func (e *execution) eraseFromBatch(request *shardpb.EraseHistoryRequest, k key, value []byte) (int, error) {
-	batch, err := decodeRecord[shardpb.HistoryBatch](k, value)
-	if err != nil {
-		return 0, err
-	}
-	keptItems, erasedBytes, err := e.eraseItems(request, batch.Items)
-	itemCount := len(batch.Items)
-	if err != nil || len(keptItems) == itemCount {
-		return itemCount, err
-	}
-	history, err := e.readProjectHistory(k.getNumber(tableKeyLength))
-	history.Bytes, history.ItemCount = history.Bytes-erasedBytes, history.ItemCount-int64(itemCount-len(keptItems))
-	batch.Items = keptItems
-	return itemCount, errors.Join(err, e.writeProjectHistory(history), writeRecord(e.batch, k, batch))
-}
-
-// eraseItems does not mark a directory as incomplete, so its other entries can still be restored at any instant.
-func (e *execution) eraseItems(
-	request *shardpb.EraseHistoryRequest, items []*shardpb.RetiredItem,
-) (kept []*shardpb.RetiredItem, erasedBytes int64, err error) {
-	for _, item := range items {
-		isErased := false
-		if len(item.Name) == 0 {
-			if isErased = containsSorted(request.Inodes, item.Inode); isErased {
-				e.retired[queueTransient] = append(e.retired[queueTransient], item)
-			}
-		} else if containsSorted(request.Directories, item.Inode) {
-			var span *namespacepb.NameSpan
-			span, err = readRecord[namespacepb.NameSpan](e.batch, e.makeItemKey(item))
-			if isErased = containsSorted(request.Inodes, span.GetEntry().GetInode()); isErased {
-				err = e.batch.Delete(e.makeItemKey(item), nil)
-			}
+// eraseItem does not mark a directory as incomplete, so its other entries can still be restored at any instant.
+func (e *execution) eraseItem(
+	request *shardpb.EraseHistoryRequest, item *shardpb.RetiredItem,
+) (isErased bool, _ error) {
+	if len(item.Name) == 0 {
+		if isErased = containsSorted(request.Inodes, item.Inode); isErased {
+			e.retired[queueTransient] = append(e.retired[queueTransient], item)
 		}
-		switch {
-		case err != nil:
-			return nil, 0, err
-		case isErased:
-			erasedBytes += item.HistoryBytes
-		default:
-			kept = append(kept, item)
-		}
+		return isErased, nil
 	}
-	return kept, erasedBytes, nil
+	if !containsSorted(request.Directories, item.Inode) {
+		return false, nil
+	}
+	span, err := readRecord[namespacepb.NameSpan](e.batch, e.makeItemKey(item))
+	if err != nil || !containsSorted(request.Inodes, span.GetEntry().GetInode()) {
+		return false, err
+	}
+	return true, e.batch.Delete(e.makeItemKey(item), nil)
 }

@@ -73,8 +73,14 @@ func (e *execution) execute(command *shardpb.Command) error {
 	if initialize := command.GetInitialize(); initialize != nil {
 		return e.initialize(initialize)
 	}
+	if split := command.GetSplitShard(); split != nil {
+		return e.executeSplitStep(split)
+	}
 	if e.shard == nil {
 		return fserr.New(fserr.Unavailable, "shard %d is not initialized", e.machine.group)
+	}
+	if err := CheckServing(e.shard, command.FreezeCount); err != nil && !e.isDryRun() {
+		return err
 	}
 	if err := e.checkNotUnderRepair(command); err != nil {
 		return err
@@ -169,6 +175,16 @@ func (e *execution) flush() error {
 func (e *execution) initialize(initialize *shardpb.Initialize) error {
 	if e.shard != nil {
 		return nil
+	}
+	if imported, err := readRecord[shardpb.ImportState](e.batch, e.makeKey(tableImport)); err != nil {
+		return err
+	} else if imported.GetSourceRecord() != nil {
+		return e.activateTarget(imported.SourceRecord)
+	} else if imported != nil {
+		// Only a declared loss of disks takes a part of the import from a committed split.
+		if err := e.deleteAllKeys(); err != nil {
+			return err
+		}
 	}
 	e.shard = &shardpb.ShardRecord{
 		FormatVersion: uint32(version.DecodeFormat(initialize.FormatVersion)),

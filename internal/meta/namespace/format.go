@@ -17,6 +17,9 @@ func (m *Machine) GetFormat() version.Format {
 func (m *Machine) EncodeCommand(command *shardpb.Command, timeNs int64) ([]byte, error) {
 	command.FormatVersion = max(uint32(m.GetFormat()), command.GetRaiseFormat(),
 		command.GetInitialize().GetFormatVersion())
+	if command.GetSplitShard() != nil {
+		command.FormatVersion = max(command.FormatVersion, uint32(version.Format7))
+	}
 	command.TimeNs = timeNs
 	return command.MarshalVT()
 }

@@ -212,6 +212,9 @@ func (r Reader) findOverwrittenVersion(
 
 // CheckHistory implements the call of that name.
 func (r Reader) CheckHistory(request *namespacepb.CheckHistoryRequest) (*namespacepb.CheckHistoryResponse, error) {
+	if err := r.checkPruned(); err != nil {
+		return nil, err
+	}
 	response, itemCount := &namespacepb.CheckHistoryResponse{}, 0
 	keys := r.makeKey(tableHistoryBatch).getRangeAfter(request.Cursor)
 	return response, scanRecords(r.database, keys, func(k key, batch *shardpb.HistoryBatch) error {

@@ -26,6 +26,10 @@ func (e *execution) prepare(request *shardpb.PrepareRequest) error {
 	if request.Mode == shardpb.PrepareRequest_MODE_FENCE {
 		return e.fencePrediction(request.Predicted.GetGeneration())
 	}
+	if e.hasMovedStep(request.Steps) {
+		e.result.Prepare = &shardpb.PrepareResponse{MustYield: true, Generation: e.shard.Generation}
+		return nil
+	}
 	response, err := e.checkSteps(request.Steps)
 	if e.result.Prepare = response; err != nil || response.ActualEntry != nil || e.isDryRun() {
 		return err

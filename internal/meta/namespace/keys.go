@@ -19,8 +19,10 @@ const (
 	tableHistoryBatch    table = 'B' // project, log index
 	tableTemporaryName   table = 'C' // directory, name
 	tableProjectHistory  table = 'H' // project
+	tableImport          table = 'I'
 	tablePartitionLayout table = 'P' // directory
 	tableHistoryClock    table = 'T'
+	tableImportedUsage   table = 'U' // project
 	tableHeldBlock       table = 'b' // inode, session, hold id, hash
 	tableSlot            table = 'c' // slot
 	tableDeletedEntry    table = 'd' // directory, name, 0, log index

@@ -119,6 +119,9 @@ type Result struct {
 	Placements []*shardpb.ReplaceEntry
 	// Accesses has the reads that advanced an atime.
 	Accesses []*namespacepb.InodeAccess
+	// SplitAttempt is set by the entry that begins a split, and MovedUsage by an import.
+	SplitAttempt uint64
+	MovedUsage   *shardpb.MovedUsage
 }
 
 // Load implements statestore.StateMachine.
@@ -173,6 +176,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 				index, m.group, command.FormatVersion, version.NewestFormat)
 	}
 	e := &execution{Reader: m.NewReader(batch), machine: m, batch: batch, index: index, now: command.TimeNs}
+	e.index += e.shard.GetIndexOffset()
 	err := e.recordOutcome(e.execute(command))
 	if err == nil {
 		err = e.flush()
@@ -210,6 +214,9 @@ func (m *Machine) DryRunAfter(
 	}
 	return &e.result
 }
+
+// GetGroup returns the id of the shard.
+func (m *Machine) GetGroup() ids.GroupID { return m.group }
 
 // GetShardRecord returns the shard's scalars, or nil if it is not initialized.
 // The caller must not modify them.

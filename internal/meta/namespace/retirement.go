@@ -153,6 +153,9 @@ func (e *execution) reclaimOrPostpone(item *shardpb.RetiredItem) error {
 }
 
 func (e *execution) reclaimItem(item *shardpb.RetiredItem) (isInUse bool, err error) {
+	if CheckOwnership(e.shard, ids.Inode(item.Inode)) != nil {
+		return false, nil // The other shard of a split has the item too.
+	}
 	if len(item.Name) > 0 || item.IsAttributes {
 		return false, e.reclaimPastState(item)
 	}

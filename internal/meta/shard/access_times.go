@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -48,6 +50,9 @@ func (l *leader) reportAccesses(
 	if err := l.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
+	if err := l.forwardMovedAccesses(ctx, request.Accesses); err != nil {
+		return nil, err
+	}
 	due, err := l.NewReader(l.group.GetDB()).ListDueAccesses(request.Accesses)
 	if err == nil && len(due) > 0 {
 		err = l.accesses.joinBatch(due, func(batch *namespacepb.ReportAccessesRequest) error {
@@ -56,6 +61,29 @@ func (l *leader) reportAccesses(
 		}).propose()
 	}
 	return &namespacepb.ReportAccessesResponse{}, err
+}
+
+// forwardMovedAccesses passes on the accesses that a client has queued for this shard before its split.
+func (l *leader) forwardMovedAccesses(ctx context.Context, accesses []*namespacepb.InodeAccess) error {
+	moved := make(map[ids.GroupID][]*namespacepb.InodeAccess)
+	for _, access := range accesses {
+		if err := l.CheckOwnership(ids.Inode(access.Inode)); err != nil {
+			group := l.service.getInodeGroup(ids.Inode(access.Inode))
+			// A slot only moves to a higher id, so a lower one is from an old map.
+			if group <= l.group.GetID() {
+				return err
+			}
+			moved[group] = append(moved[group], access)
+		}
+	}
+	for group, accesses := range moved {
+		request := &namespacepb.ReportAccessesRequest{Group: uint32(group), Accesses: accesses}
+		_, err := leaderclient.Call(ctx, l.service.peers.router, group, namespacepb.ReportAccesses, request)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // joinBatch adds accesses to the open batch, or to a new one that execute will log.

@@ -41,12 +41,13 @@ func registerVoterRead[Request, Response any, Pointer namespacepb.VoterRead[Requ
 		if !options.GetAllowsFollower() {
 			return serveOnLeader(ctx, request)
 		}
-		r, err := s.getReplica(getGroup(s, request))
+		to := getGroup(s, request)
+		r, err := s.getReplica(to.group)
 		if err != nil || r.leader.Load() != nil {
 			return serveOnLeader(ctx, request)
 		}
 		start := time.Now()
-		response, needsLeader, err := readOnFollower(ctx, r, follow, request)
+		response, needsLeader, err := readOnFollower(ctx, r, to, follow, request)
 		latency.Observe(time.Since(start).Seconds())
 		if !needsLeader {
 			return response, cmp.Or(r.checkCachingSession(options), err)
@@ -61,19 +62,23 @@ func registerVoterRead[Request, Response any, Pointer namespacepb.VoterRead[Requ
 // readOnFollower performs a linearizable read (N2). It leaves intents and empty files to the leader,
 // and inconsistent records too: a snapshot may replace the state during the read.
 func readOnFollower[Request, Response any](
-	ctx context.Context, r *replica, read followerRead[Request, Response], request *Request,
+	ctx context.Context, r *replica, to destination, read followerRead[Request, Response], request *Request,
 ) (response *Response, needsLeader bool, err error) {
 	term, err := r.group.ReadIndexOnVoter(ctx)
 	if err != nil {
 		return nil, false, err
 	}
-	if r.GetShardRecord() == nil || r.checkRecovered(term) != nil {
+	shard := r.GetShardRecord()
+	if shard == nil || shard.IsFrozen() || to.checkOwnership(shard) != nil || r.checkRecovered(term) != nil {
 		return nil, true, nil
 	}
 	response, err = read(r, request)
 	if status := r.group.GetStatus(); !status.HasReplica || status.Term != term {
 		return nil, false, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call",
 			term, r.group.GetID())
+	}
+	if err := namespace.CheckServing(r.GetShardRecord(), shard.FreezeCount); err != nil {
+		return nil, false, err
 	}
 	needsLeader = namespace.IsIntentError(err) || fserr.Is(err, fserr.Corrupt) || errors.Is(err, errReadIsRecorded)
 	return response, needsLeader, convertTableDamage(err)

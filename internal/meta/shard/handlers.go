@@ -28,7 +28,20 @@ func (handle handler[Request, Response]) serve(ctx context.Context, l *leader, r
 	if status := l.group.GetStatus(); (!status.IsLeader || status.Term != l.term) && !fserr.Is(err, fserr.NotLeader) {
 		return nil, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call", l.term, l.group.GetID())
 	}
+	if frozenErr := l.CheckServing(); frozenErr != nil {
+		return nil, frozenErr
+	}
 	return response, convertTableDamage(err)
+}
+
+// serveAt is serve for a request that may have been routed with the map from before a split.
+func (handle handler[Request, Response]) serveAt(
+	ctx context.Context, l *leader, to destination, request *Request,
+) (*Response, error) {
+	if err := to.checkOwnership(l.GetShardRecord()); err != nil {
+		return nil, err
+	}
+	return handle.serve(ctx, l, request)
 }
 
 // convertTableDamage makes the client retry a call that has met a damaged table. The node stops after such an
@@ -40,15 +53,33 @@ func convertTableDamage(err error) error {
 	return err
 }
 
-// route returns the shard that serves a request.
-type route[Request any] func(s *Service, request *Request) ids.GroupID
+// destination is the shard that serves a request, and the inode by which it was chosen or 0.
+type destination struct {
+	group ids.GroupID
+	inode ids.Inode
+}
+
+func (s *Service) locateInode(inode ids.Inode) destination {
+	return destination{s.getInodeGroup(inode), inode}
+}
+
+func (d destination) checkOwnership(shard *shardpb.ShardRecord) error {
+	if d.inode == 0 {
+		return nil
+	}
+	return namespace.CheckOwnership(shard, d.inode)
+}
+
+type route[Request any] func(s *Service, request *Request) destination
 
 func routeByInode[Request any](getInode func(*Request) uint64) route[Request] {
-	return func(s *Service, request *Request) ids.GroupID { return s.getInodeGroup(ids.Inode(getInode(request))) }
+	return func(s *Service, request *Request) destination { return s.locateInode(ids.Inode(getInode(request))) }
 }
 
 func routeByGroup[Request any](getGroup func(*Request) uint32) route[Request] {
-	return func(_ *Service, request *Request) ids.GroupID { return ids.GroupID(getGroup(request)) }
+	return func(_ *Service, request *Request) destination {
+		return destination{group: ids.GroupID(getGroup(request))}
+	}
 }
 
 // registerHandler serves method on leaders, and records its latency under the label name.
@@ -69,12 +100,13 @@ func bindToLeader[Request, Response any](
 		if isNeededForRecovery(request) {
 			getLeader = s.getLeaderForRecovery
 		}
-		l, err := getLeader(getGroup(s, request))
+		to := getGroup(s, request)
+		l, err := getLeader(to.group)
 		if err != nil {
 			return nil, err
 		}
 		start := time.Now()
-		response, err := handle.serve(ctx, l, request)
+		response, err := handle.serveAt(ctx, l, to, request)
 		latency.Observe(time.Since(start).Seconds())
 		return response, err
 	}
@@ -176,6 +208,7 @@ func (s *Service) registerAdminMethods() {
 }
 
 func (s *Service) registerPeerMethods() {
+	shardpb.Import.Handle(s.options.Endpoint.Server, s.importKeys)
 	registerHandler(s, "prepare", shardpb.Prepare, routeByGroup((*shardpb.PrepareRequest).GetGroup), (*leader).prepare)
 	registerHandler(s, "resolve", shardpb.Resolve, routeByGroup((*shardpb.ResolveRequest).GetGroup), (*leader).resolve)
 	registerHandler(s, "get_decision", shardpb.GetDecision,

@@ -79,8 +79,8 @@ func (s *Service) readAttributes(ctx context.Context, inodes []uint64) ([]*names
 	var reads errgroup.Group
 	for index, inode := range inodes {
 		reads.Go(func() error {
-			group, request := s.getInodeGroup(ids.Inode(inode)), &namespacepb.GetInodeRequest{Inode: inode}
-			response, err := callLeader(ctx, s.peers, group, namespacepb.GetInode, (*leader).getInode, request)
+			to, request := s.locateInode(ids.Inode(inode)), &namespacepb.GetInodeRequest{Inode: inode}
+			response, err := callLeader(ctx, s.peers, to, namespacepb.GetInode, (*leader).getInode, request)
 			if attributes[index] = response.GetState().GetAttributes(); errors.Is(err, syscall.ESTALE) {
 				return nil
 			}

@@ -53,18 +53,18 @@ func (p *peers) close() {
 	p.senders.Wait()
 }
 
-// callLeader calls the leader of group, without RPC if it is on this node.
+// callLeader calls the leader of a shard, without RPC if it is on this node.
 func callLeader[Request, Response any](
-	ctx context.Context, p *peers, group ids.GroupID, method *rpc.Method[Request, Response],
+	ctx context.Context, p *peers, to destination, method *rpc.Method[Request, Response],
 	handle handler[Request, Response], request *Request,
 ) (*Response, error) {
-	if l, err := p.service.getLeader(group); err == nil {
-		if response, err := handle.serve(ctx, l, request); !fserr.Is(err, fserr.NotLeader) &&
+	if l, err := p.service.getLeader(to.group); err == nil {
+		if response, err := handle.serveAt(ctx, l, to, request); !fserr.Is(err, fserr.NotLeader) &&
 			!fserr.Is(err, fserr.Unavailable) {
 			return response, err
 		}
 	}
-	return leaderclient.Call(ctx, p.router, group, method, request)
+	return leaderclient.Call(ctx, p.router, to.group, method, request)
 }
 
 func (p *peers) GetSlotGroup(slot ids.Slot) ids.GroupID {
@@ -76,26 +76,28 @@ func (p *peers) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*
 		request = request.CloneVT()
 		request.Lease = requester
 	}
-	return callLeader(ctx, p, ids.GroupID(request.Group), shardpb.Prepare, (*leader).prepare, request)
+	return callLeader(ctx, p, destination{group: ids.GroupID(request.Group)},
+		shardpb.Prepare, (*leader).prepare, request)
 }
 
 func (p *peers) Resolve(ctx context.Context, request *shardpb.ResolveRequest) (*shardpb.ResolveResponse, error) {
-	return callLeader(ctx, p, ids.GroupID(request.Group), shardpb.Resolve, (*leader).resolve, request)
+	return callLeader(ctx, p, destination{group: ids.GroupID(request.Group)},
+		shardpb.Resolve, (*leader).resolve, request)
 }
 
 func (p *peers) GetDecision(
 	ctx context.Context, request *shardpb.GetDecisionRequest,
 ) (*shardpb.GetDecisionResponse, error) {
 	p.service.metrics.intentInquiries.Inc()
-	return callLeader(ctx, p, ids.GroupID(request.Transaction.Decider),
+	return callLeader(ctx, p, destination{group: ids.GroupID(request.Transaction.Decider)},
 		shardpb.GetDecision, (*leader).getDecision, request)
 }
 
 func (p *peers) ReadAncestors(
 	ctx context.Context, request *shardpb.ReadAncestorsRequest,
 ) (*shardpb.ReadAncestorsResponse, error) {
-	group := p.service.getInodeGroup(ids.Inode(request.Directory))
-	return callLeader(ctx, p, group, shardpb.ReadAncestors, (*leader).readAncestors, request)
+	to := p.service.locateInode(ids.Inode(request.Directory))
+	return callLeader(ctx, p, to, shardpb.ReadAncestors, (*leader).readAncestors, request)
 }
 
 // ResolveLater keeps one call in flight per shard, so decisions batch under load.

@@ -25,7 +25,7 @@ func (s *Service) ReadProjectID(ctx context.Context, project uint64) (uint64, er
 }
 
 func (s *Service) readInodeAttributes(ctx context.Context, inode uint64) (*namespacepb.Attributes, error) {
-	group, request := s.getInodeGroup(ids.Inode(inode)), &namespacepb.GetInodeRequest{Inode: inode}
-	response, err := callLeader(ctx, s.peers, group, namespacepb.GetInode, (*leader).getInode, request)
+	to, request := s.locateInode(ids.Inode(inode)), &namespacepb.GetInodeRequest{Inode: inode}
+	response, err := callLeader(ctx, s.peers, to, namespacepb.GetInode, (*leader).getInode, request)
 	return response.GetState().GetAttributes(), err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/meta/lockqueue"
 	"github.com/vulcan-fs/vulcan/internal/meta/reservation"
 	"github.com/vulcan-fs/vulcan/internal/meta/shardleader"
+	"github.com/vulcan-fs/vulcan/internal/meta/shardsplit"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 )
 
@@ -33,6 +34,8 @@ type replica struct {
 	group   *multiraft.Group
 	// leader is not nil while this node leads the initialized shard.
 	leader atomic.Pointer[leader]
+	// splitSource is not nil while this node leads the shard's Raft group.
+	splitSource atomic.Pointer[shardsplit.Source]
 }
 
 // leader is a replica during one term of leadership.
@@ -56,8 +59,18 @@ type leader struct {
 
 // Lead implements multiraft.Leader.
 func (r *replica) Lead(ctx context.Context, term uint64) {
-	l := &leader{replica: r, term: term, lockQueues: lockqueue.New(r.FindLockConflict)}
 	runtime := systemRuntime{clock: r.service.options.Endpoint.Clock}
+	runtime.RunConcurrently(
+		func() {
+			r.RunServicePeriods(ctx, r.group, runtime, func(ctx context.Context) { r.serve(ctx, term, runtime) })
+		},
+		func() { r.runSplitSource(ctx, term, runtime) },
+	)
+}
+
+// serve runs one leader, until the end of its term or a freeze ends ctx.
+func (r *replica) serve(ctx context.Context, term uint64, runtime systemRuntime) {
+	l := &leader{replica: r, term: term, lockQueues: lockqueue.New(r.FindLockConflict)}
 	l.Leader = r.NewLeader(shardleader.Options{
 		Term: term, Database: r.group.GetDB(), Log: r.NewTermLog(r.group, term, runtime.Now),
 		Peers: r.service.peers, Runtime: runtime, Leases: r.service.getLeasePolicy(),

@@ -165,18 +165,10 @@ func (l *leader) measureHeadroom(ctx context.Context, project uint64, addedBytes
 
 // listShards returns the ids of all shards, or none while the cluster map is unknown.
 func (s *Service) listShards() []ids.GroupID {
-	if cached := s.shardIDs.Load(); cached != nil {
-		return *cached
+	shards := make([]ids.GroupID, s.options.Router.CountShards())
+	for index := range shards {
+		shards[index] = ids.GroupID(index + 1)
 	}
-	shards := make([]ids.GroupID, ids.SlotCount)
-	for slot := range shards {
-		if shards[slot] = s.options.Router.GetSlotGroup(ids.Slot(slot)); shards[slot] == ids.ControlGroup {
-			return nil
-		}
-	}
-	slices.Sort(shards)
-	shards = slices.Compact(shards)
-	s.shardIDs.Store(&shards)
 	return shards
 }
 
@@ -195,7 +187,8 @@ func (l *leader) fetchRemoteBytes(
 		}
 		calls.Go(func() {
 			request := &namespacepb.GetUsageRequest{Group: uint32(shard), Project: project}
-			response, err := callLeader(ctx, l.service.peers, shard, namespacepb.GetUsage, (*leader).getUsage, request)
+			response, err := callLeader(ctx, l.service.peers, destination{group: shard},
+				namespacepb.GetUsage, (*leader).getUsage, request)
 			if err != nil {
 				l.service.options.Logger.Debug("using the reported usage of a shard", "shard", shard, "error", err)
 				l.remoteUsageFailures.Store(shard, time.Now())

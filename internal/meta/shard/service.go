@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,15 +25,19 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/shardleader"
+	"github.com/vulcan-fs/vulcan/internal/meta/shardsplit"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // Router locates shards. Its methods without a context must not block.
 type Router interface {
 	// GetSlotGroup returns the shard of a slot, or 0 while the cluster map is
-	// unknown. A result other than 0 never changes.
+	// unknown. The result may be from before a split.
 	GetSlotGroup(slot ids.Slot) ids.GroupID
+	// CountShards returns 0 while the cluster map is unknown.
+	CountShards() int
 	// GetClusterVersion returns the format with which a new shard starts.
 	GetClusterVersion() version.Format
 	// GetReplicaAddresses returns the addresses of a group's replicas.
@@ -45,6 +50,8 @@ type Router interface {
 type Options struct {
 	Endpoint *rpc.Endpoint
 	Router   Router
+	// Splits, if not nil, lets the leaders on this node split their shards.
+	Splits shardsplit.Cluster
 	// NeedsRecovery, if not nil, reports whether a shard must wait in term until the control
 	// leader has completed a recovery. recoveryVersion is that of the last one in its log. It must not block.
 	NeedsRecovery func(group ids.GroupID, term, recoveryVersion uint64) bool
@@ -68,8 +75,6 @@ type Service struct {
 	recallPolls recallPolls
 	// replicas maps an ids.GroupID to its *replica. Entries are never removed.
 	replicas sync.Map
-	// shardIDs caches the result of listShards, which never changes.
-	shardIDs atomic.Pointer[[]ids.GroupID]
 	// overloadedShardIDs is nil until SetOverloadedShards.
 	overloadedShardIDs atomic.Pointer[[]uint32]
 }
@@ -95,6 +100,9 @@ type StateMachine interface {
 	multiraft.StateMachine
 	multiraft.Leader
 	multiraft.CommitObserver
+	multiraft.WriteObserver
+	// GetShardRecord is that of namespace.Machine.
+	GetShardRecord() *shardpb.ShardRecord
 	// ScanMarks visits every block hash in snapshot.
 	ScanMarks(snapshot *pebble.Snapshot, minimumFence ids.Epoch, visit func(block.Hash) error) error
 }
@@ -120,7 +128,16 @@ func (s *Service) getReplica(group ids.GroupID) (*replica, error) {
 	if r, found := s.replicas.Load(group); found {
 		return r.(*replica), nil
 	}
-	return nil, fserr.New(fserr.NotLeader, "this node has no replica of shard %d", group)
+	return nil, s.newNoReplicaError(group)
+}
+
+// newNoReplicaError redirects to a replica of group, because a call may have begun before a split created that shard.
+func (s *Service) newNoReplicaError(group ids.GroupID) error {
+	err := fserr.New(fserr.NotLeader, "this node has no replica of shard %d", group)
+	if addresses := s.options.Router.GetReplicaAddresses(group); len(addresses) > 0 {
+		err.Redirect = addresses[rand.IntN(len(addresses))]
+	}
+	return err
 }
 
 // getLeader is getLeaderForRecovery, but fails with the kind Unavailable while the shard needs a recovery.
@@ -141,7 +158,10 @@ func (s *Service) getLeaderForRecovery(group ids.GroupID) (*leader, error) {
 	if l := r.leader.Load(); l != nil {
 		return l, nil
 	}
-	return nil, &fserr.Error{Kind: fserr.NotLeader, Redirect: r.group.GetStatus().Leader.Address}
+	if status := r.group.GetStatus(); status.HasReplica {
+		return nil, &fserr.Error{Kind: fserr.NotLeader, Redirect: status.Leader.Address}
+	}
+	return nil, s.newNoReplicaError(group)
 }
 
 // getInodeGroup returns the shard of an inode. A restarted node finds its own

@@ -46,6 +46,8 @@ func (staticRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
 
 func (staticRouter) IsImpaired(string) bool { return false }
 
+func (r staticRouter) CountShards() int { return shardCount }
+
 func (r staticRouter) GetReplicaAddresses(ids.GroupID) []string {
 	return r.addresses
 }

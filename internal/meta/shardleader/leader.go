@@ -3,6 +3,7 @@ package shardleader
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -51,15 +52,17 @@ type Leader struct {
 
 	replica *Replica
 	options Options
+	// initialRecord is nil if the shard was not initialized.
+	initialRecord *shardpb.ShardRecord
 }
 
 // NewLeader returns the leader of a term. r must have applied all entries of earlier terms.
 // BeginTerm must succeed before the leader grants a lease.
 func (r *Replica) NewLeader(options Options) *Leader {
-	leases := options.Leases
+	leases, shard := options.Leases, r.GetShardRecord()
 	leases.Term, leases.Machine, leases.Database = options.Term, r.Machine, options.Database
 	leases.Runtime, leases.Propose, leases.Suspension = options.Runtime, options.Log.Propose, &r.longLeaseSuspension
-	l := &Leader{Leases: lease.NewLeader(leases), replica: r, options: options}
+	l := &Leader{Leases: lease.NewLeader(leases), replica: r, options: options, initialRecord: shard}
 	l.Driver = txn.NewDriver(txn.Options{
 		Group: r.group, Machine: r.Machine, Database: options.Database,
 		Log: l, Peers: options.Peers, Runtime: options.Runtime,
@@ -69,6 +72,9 @@ func (r *Replica) NewLeader(options Options) *Leader {
 
 // Propose implements txn.Log. It first recalls the leases that command would make stale.
 func (l *Leader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
+	if refusal := l.replica.refuseIntent(command); refusal != nil {
+		return refusal, nil
+	}
 	return l.Leases.Propose(ctx, command)
 }
 
@@ -94,6 +100,9 @@ func (l *Leader) BeginTerm(
 	for {
 		err := l.initializeShard(ctx, cluster)
 		if err == nil {
+			err = l.CheckServing()
+		}
+		if err == nil {
 			err = logLeaseDuration(ctx)
 		}
 		if err == nil {
@@ -115,6 +124,9 @@ func (l *Leader) initializeShard(ctx context.Context, cluster ClusterMap) error 
 			return fserr.New(fserr.Unavailable, "the cluster map is not known")
 		}
 		bitmap := shardpb.MakeSlotBitmap(func(slot ids.Slot) bool { return getSlotGroup(slot) == l.replica.group })
+		if !slices.ContainsFunc(bitmap, func(bits byte) bool { return bits != 0 }) {
+			return fserr.New(fserr.Unavailable, "the split that creates the shard is not committed")
+		}
 		if _, err := l.Propose(ctx, shardpb.MakeInitialize(bitmap, cluster.GetClusterVersion())); err != nil {
 			return err
 		}

@@ -24,6 +24,10 @@ type Replica struct {
 	longLeaseSuspension lease.SuspensionTimer
 	// servingLeases is not nil while a Leader of this replica may grant leases.
 	servingLeases atomic.Pointer[lease.Leader]
+	// These serve the shard's splits.
+	period        atomic.Pointer[servicePeriod]
+	isDraining    atomic.Bool
+	writeObserver atomic.Pointer[func([]byte)]
 }
 
 // NewReplica returns a replica that is not loaded. readMonotonicClock must be that of its leaders' Runtime.
@@ -35,6 +39,7 @@ func NewReplica(group ids.GroupID, readMonotonicClock func() time.Duration) *Rep
 func (r *Replica) Load(reader pebble.Reader) error {
 	err := r.Machine.Load(reader)
 	r.longLeaseSuspension.ObserveRecord(r.GetShardRecord(), r.readMonotonicClock())
+	r.endOutdatedPeriod()
 	return err
 }
 
@@ -48,6 +53,7 @@ func (r *Replica) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	if result.HasSetLongLeases {
 		r.longLeaseSuspension.ObserveRecord(r.GetShardRecord(), r.readMonotonicClock())
 	}
+	r.endOutdatedPeriod()
 	if leases := r.servingLeases.Load(); leases != nil {
 		leases.ObserveResult(result)
 	}

@@ -194,8 +194,9 @@ func (c *coordinator) newPrepareRequest(steps []*shardpb.Step) (*shardpb.Prepare
 	if group == ids.ControlGroup {
 		return nil, fserr.New(fserr.Unavailable, "the shard of slot %d is not known yet", steps[0].GetSlot())
 	}
+	first := steps[0] // A split may change its shard now.
 	steps = slices.DeleteFunc(steps, func(step *shardpb.Step) bool {
-		return c.options.Peers.GetSlotGroup(step.GetSlot()) != group
+		return step != first && c.options.Peers.GetSlotGroup(step.GetSlot()) != group
 	})
 	if c.mutation.Transaction == nil {
 		c.beginTransaction()

@@ -94,8 +94,7 @@ func (node *Node) continueBootstrap() {
 	node.joinBootstrap(node.generateID(), bootstrap)
 }
 
-// joinBootstrap creates this disk's initial replicas. Their logs begin with the
-// committed entries that build the first configuration.
+// joinBootstrap creates this disk's initial replicas.
 func (node *Node) joinBootstrap(clusterID uint64, bootstrap *multiraftpb.Bootstrap) {
 	id := uint32(slices.Index(bootstrap.DiskIds, node.identity.DiskId) + 1)
 	node.options.Logger.Info("bootstrapped the cluster", "node", id, "group_count", len(bootstrap.Groups))
@@ -107,19 +106,27 @@ func (node *Node) joinBootstrap(clusterID uint64, bootstrap *multiraftpb.Bootstr
 		if !slices.ContainsFunc(members, func(member *multiraftpb.Member) bool { return member.Node == id }) {
 			continue
 		}
-		var entries []*multiraftpb.Entry
-		addChange := func(data []byte) {
-			entries = append(entries, &multiraftpb.Entry{
-				Term: 1, Index: uint64(len(entries) + 1), Type: int32(raftpb.EntryConfChange), Data: data,
-			})
-		}
-		for _, member := range members {
-			addChange(encodeChange(raftpb.ConfChangeAddNode, makeReplicaID(ids.NodeID(member.Node), 0),
-				[]byte(member.Address)))
-		}
-		addChange(encodeMembershipChange(planned.Membership))
+		entries := makeFirstEntries(planned.Membership, func(member *multiraftpb.Member) uint64 {
+			return makeReplicaID(ids.NodeID(member.Node), 0)
+		})
 		node.getOrCreateGroup(ids.GroupID(planned.Group)).createReplica(makeReplicaID(ids.NodeID(id), 0), 0, entries)
 	}
+}
+
+// makeFirstEntries returns the committed entries that build a group's first configuration.
+func makeFirstEntries(
+	membership *multiraftpb.Membership, makeID func(*multiraftpb.Member) uint64,
+) (entries []*multiraftpb.Entry) {
+	addChange := func(data []byte) {
+		entries = append(entries, &multiraftpb.Entry{
+			Term: 1, Index: uint64(len(entries) + 1), Type: int32(raftpb.EntryConfChange), Data: data,
+		})
+	}
+	for _, member := range membership.Members {
+		addChange(encodeChange(raftpb.ConfChangeAddNode, makeID(member), []byte(member.Address)))
+	}
+	addChange(encodeMembershipChange(membership))
+	return entries
 }
 
 // adoptIdentity makes this node the invited member if it can be, and reports

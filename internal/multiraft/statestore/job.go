@@ -74,8 +74,12 @@ func (store *Store) applyCommands(job *Job, machine StateMachine) (err error) {
 	if err := writeAppliedState(set, job.Group, job.State); err != nil {
 		return err
 	}
+	representation := batch.Repr() // The commit of a large batch empties it.
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
+	}
+	if observer, ok := machine.(WriteObserver); ok {
+		observer.ObserveWrites(representation)
 	}
 	if observer, ok := machine.(CommitObserver); ok {
 		observer.ObserveCommit()

@@ -36,6 +36,12 @@ type CommitObserver interface {
 	ObserveCommit()
 }
 
+// WriteObserver is an optional interface of a StateMachine.
+type WriteObserver interface {
+	// ObserveWrites is like ObserveCommit. It gets the result of the batch's Repr, which it must not retain.
+	ObserveWrites(batchRepresentation []byte)
+}
+
 // The byte that follows the group id in a key.
 const (
 	appliedStateTag = 0
@@ -50,6 +56,11 @@ const KeyPrefixLength = 5
 // The result has no spare capacity, so append copies it.
 func GetKeyPrefix(group ids.GroupID) []byte {
 	return makeKey(group, machineTag)
+}
+
+// IsMachineKey reports whether key has a result of GetKeyPrefix and a further byte.
+func IsMachineKey(key []byte) bool {
+	return len(key) > KeyPrefixLength && key[KeyPrefixLength-1] == machineTag
 }
 
 func makeKey(group ids.GroupID, tag byte) []byte {

@@ -34,7 +34,7 @@ type controlReplica struct {
 	leader *controlLeader
 }
 
-// controlLeader implements gc.Control, gc.Shards and control.SessionShards for one term.
+// controlLeader implements gc.Control for one term.
 type controlLeader struct {
 	*controlReplica
 	control.SteppedLeader
@@ -86,7 +86,7 @@ func (l *controlLeader) propagateSessionEnds() error {
 	if len(ended) == 0 {
 		return nil
 	}
-	err := control.EndSessionsOnShards(l.ctx, l, ended, endedBelow)
+	err := control.EndSessionsOnShards(l.ctx, l.listShards(), ended, endedBelow)
 	if err == nil {
 		_, err = l.propose(&controlpb.Command{
 			Operation: &controlpb.Command_ForgetSessions{ForgetSessions: &controlpb.SessionList{Ids: ended}},
@@ -112,11 +112,14 @@ func (l *controlLeader) EndSessions(
 }
 
 func (l *controlLeader) runCycle() error {
-	cycle, err := gc.RunCycle(l.ctx, l, l, 0, l.deferMark)
+	cycle, err := gc.RunCycle(l.ctx, l, l.listShards(), 0, l.deferMark)
 	if errors.Is(err, errMarkDeferred) {
 		return nil
 	}
 	if err == nil {
+		for l.scenario.hasGrowthBug(bugUncheckedShardCount) && len(cycle.Shards) < l.scenario.shardCount {
+			cycle.Shards = append(cycle.Shards, cycle.Shards[0]) // The control group would refuse a short list.
+		}
 		l.scenario.world.Counters["GC cycle"]++
 		l.scenario.world.Tracef("cycle %d has the horizon %d", cycle.Epoch, cycle.Horizon)
 		_, err = l.propose(&controlpb.Command{Operation: &controlpb.Command_CompleteCycle{CompleteCycle: cycle}})
@@ -137,12 +140,32 @@ func (l *controlLeader) RaiseHorizon(context.Context) (ids.Epoch, error) {
 	return horizon, err
 }
 
-func (l *controlLeader) Count() int { return l.scenario.shardCount }
+// shardSet implements gc.Shards and control.SessionShards with the shards of one map.
+type shardSet struct {
+	*controlLeader
+	count int
+}
 
-func (l *controlLeader) ForEach(ctx context.Context, step func(context.Context, ids.GroupID) error) error {
-	errs := make([]error, l.Count())
-	l.scenario.world.RunAll(len(errs), func(index int) { errs[index] = step(ctx, ids.GroupID(index+1)) })
-	return errors.Join(errs...)
+func (l *controlLeader) listShards() shardSet {
+	if clusterMap := l.GetMap(); clusterMap != nil {
+		return shardSet{l, clusterMap.Metadata.CountShards()}
+	}
+	return shardSet{l, l.scenario.shardCount}
+}
+
+func (l shardSet) Count() int { return l.count }
+
+func (l shardSet) ForEach(ctx context.Context, step func(context.Context, ids.GroupID) error) error {
+	s, errs := l.scenario, make([]error, l.count)
+	s.world.RunAll(len(errs), func(index int) { errs[index] = step(ctx, ids.GroupID(index+1)) })
+	if err := errors.Join(errs...); err != nil || s.growth == nil || s.hasGrowthBug(bugUncheckedShardCount) {
+		return err
+	}
+	if err := l.replica.ConfirmTerm(ctx, l.term); err != nil || l.listShards().count == l.count {
+		return err
+	}
+	s.world.Counters["loop over an old shard list"]++
+	return fserr.New(fserr.Unavailable, "a shard was split meanwhile")
 }
 
 func (l *controlLeader) AdvanceEpoch(_ context.Context, shard ids.GroupID, epoch, fence ids.Epoch) error {

@@ -15,7 +15,7 @@ var errMarkDeferred = errors.New("the mark is deferred")
 func runDeferredMarksScenario(w *world.World) error { return runDeferredMarksWithBug(w, noBug) }
 
 func runDeferredMarksWithBug(w *world.World, bug injectedBug) error {
-	return runGC(w, bug, world.DrawElement(w, 0.5, 0.8))
+	return runGC(w, bug, world.DrawElement(w, 0.5, 0.8), nil)
 }
 
 // deferMark is a gc.BeforeMark. It decides at random, because safety must not depend on the production policy.

@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -62,7 +63,9 @@ func (c *gcClient) pause(duration time.Duration) {
 }
 
 func (c *gcClient) openSession() {
-	request := &controlpb.OpenSessionRequest{Nonce: c.scenario.world.Random.Uint64()}
+	request := &controlpb.OpenSessionRequest{
+		Nonce: c.scenario.world.Random.Uint64(), NewestFormat: uint32(version.NewestFormat),
+	}
 	result, err := callControl(c.scenario, func(l *controlLeader) (any, error) {
 		return l.propose(&controlpb.Command{Operation: &controlpb.Command_OpenSession{OpenSession: request}})
 	})

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"math"
@@ -18,7 +19,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
-	"github.com/vulcan-fs/vulcan/internal/testing/simulation/raftcluster"
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/world"
 )
 
@@ -62,8 +62,12 @@ func (c *gcClient) exportFile(inode uint64) {
 	case bugPublicationWithoutFence:
 		epoch = math.MaxUint64
 	}
-	shard, series := ids.GroupID(1+w.Random.IntN(s.shardCount)), w.Random.Uint64()|1
-	if err := s.publishVersion(shard, series, state.Version, epoch); err != nil {
+	slotCount := s.shardCount
+	if s.growth != nil {
+		slotCount = ids.SlotCount
+	}
+	series := uint64(ids.MakeInode(ids.Slot(w.Random.IntN(slotCount)), w.Random.Uint64()|1))
+	if err := s.publishVersion(series, state.Version, epoch); err != nil {
 		w.Requiref(fserr.Is(err, fserr.Fenced) && s.endedSessions[session.id],
 			"the publication of session %d from epoch %d failed: %v", session.id, epoch, err)
 		w.Counters["fenced snapshot"]++
@@ -78,36 +82,36 @@ func (c *gcClient) exportFile(inode uint64) {
 	// The publication has set the revision, unless it was refused.
 	for _, revision := range []uint64{series, 0} {
 		deletion := &snapshotpb.Update_Delete{Delete: "s"}
-		_ = s.updateSeries(shard,
+		_ = s.updateSeries(
 			&snapshotpb.Update{Directory: series, ExpectedRevision: revision, Id: ^series, Action: deletion})
 	}
 }
 
 func (s *gcScenario) publishVersion(
-	shard ids.GroupID, series uint64, version *namespacepb.Version, epoch ids.Epoch,
+	series uint64, version *namespacepb.Version, epoch ids.Epoch,
 ) error {
 	chunk := new(snapshotpb.MarkChunk)
 	for _, extent := range version.GetExtents() {
 		chunk.Marks = binary.BigEndian.AppendUint64(chunk.Marks, uint64(placement.GetMark(block.Hash(extent.Hash))))
 	}
 	update := &snapshotpb.Update{Directory: series, Id: series, Action: &snapshotpb.Update_AddMarks{AddMarks: chunk}}
-	world.Check(s.updateSeries(shard, update))
+	world.Check(s.updateSeries(update))
 	update.Action = &snapshotpb.Update_Publish{Publish: &snapshotpb.Publication{
 		Snapshot: &snapshotpb.Snapshot{Name: "s", Root: &snapshotpb.Entry{Mode: syscall.S_IFDIR}}, Epoch: uint64(epoch),
 	}}
-	return s.updateSeries(shard, update)
+	return s.updateSeries(update)
 }
 
 // updateSeries retries update until its result is definite.
-func (m *metadata) updateSeries(shard ids.GroupID, update *snapshotpb.Update) error {
+func (m *metadata) updateSeries(update *snapshotpb.Update) error {
 	encoded, err := update.MarshalVT()
 	world.Check(err)
-	result, err := raftcluster.CallLeaderUntilDone(m.Cluster, shard, serveOnShard(func(l *shardLeader) (any, error) {
-		return l.replica.ProposeInTerm(l.ctx, l.term, append([]byte{seriesUpdateTag}, encoded...))
-	}))
-	world.Check(err)
-	refusal, _ := result.(error)
-	return refusal
+	_, err = callOwnerUntilDone(m, ids.Inode(update.Directory), func(l *shardLeader) (any, error) {
+		result, err := l.replica.ProposeInTerm(l.ctx, l.term, append([]byte{seriesUpdateTag}, encoded...))
+		refusal, _ := result.(error)
+		return nil, cmp.Or(err, refusal)
+	})
+	return err
 }
 
 func (s *shardReplica) applySeriesUpdate(batch *pebble.Batch, command []byte) (any, error) {

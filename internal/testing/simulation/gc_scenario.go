@@ -68,12 +68,17 @@ func newGCScenario(w *world.World, shardCount int) *gcScenario {
 
 func runGCScenario(w *world.World) error { return runGCWithBug(w, noBug) }
 
-func runGCWithBug(w *world.World, bug injectedBug) error { return runGC(w, bug, 0) }
+func runGCWithBug(w *world.World, bug injectedBug) error { return runGC(w, bug, 0, nil) }
 
-func runGC(w *world.World, bug injectedBug, deferralChance float64) error {
+func runGCGrowthScenario(w *world.World) error {
+	return runGC(w, noBug, world.DrawElement(w, 0, 0.5), new(growthOptions))
+}
+
+func runGC(w *world.World, bug injectedBug, deferralChance float64, growth *growthOptions) error {
 	s := newGCScenario(w, 1+w.Random.IntN(2))
 	s.bug, s.deferralChance = bug, deferralChance
 	defer s.Close()
+	s.addGrowth(growth)
 	s.observeResult = s.recordResult
 	for index := range world.DrawElement(w, 8, 24, 64) {
 		s.contents = append(s.contents, fmt.Appendf(nil, "block %d", index))
@@ -110,6 +115,7 @@ func (s *gcScenario) run() {
 }
 
 func (s *gcScenario) stopClients() {
+	s.waitForGrowth()
 	s.isEnding = true
 	isIdle := s.world.WaitUntil(time.Minute, func() bool {
 		return !slices.ContainsFunc(s.clients, func(client *gcClient) bool { return client.activeCount > 0 })
@@ -117,12 +123,15 @@ func (s *gcScenario) stopClients() {
 	s.world.Requiref(isIdle, "a client's call did not end")
 }
 
-// makeDirectories creates one directory on each shard.
+// makeDirectories creates at least one directory on each shard.
 func (s *gcScenario) makeDirectories() {
 	client := &gcClient{scenario: s}
-	for len(s.directories) < s.shardCount {
+	for shardCount := s.shardCount; len(s.directories) < shardCount || s.growth != nil && len(s.directories) < 4; {
 		client.openSession()
 		slot := uint32(len(s.directories))
+		if s.growth != nil { // The splits move every second slot of a shard.
+			slot += uint32(shardCount * s.world.Random.IntN(4))
+		}
 		create := &namespacepb.Create{
 			Directory: uint64(ids.RootInode), Name: fmt.Append(nil, client.session.id), Mode: syscall.S_IFDIR,
 		}

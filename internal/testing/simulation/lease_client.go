@@ -30,7 +30,7 @@ type leaseClient struct {
 func (s *leaseScenario) newClient(id uint64, process *world.Process) *leaseClient {
 	c := &leaseClient{leaseScenario: s, id: id, process: process, isUnchangedSource: map[leasepb.Key]bool{}}
 	c.cache = leasecache.NewCache(leasecache.Options{
-		HolderID: id, GetShard: s.GetSlotGroup,
+		HolderID: id, GetShard: func(slot ids.Slot) ids.GroupID { return s.getSlotGroupOn(process.Machine, slot) },
 		ReadClock: func() time.Duration { return s.readMonotonicClock(process.Machine) },
 		RequestExtension: func(group ids.GroupID) {
 			if !s.world.DrawChance(s.skipProbability) && !s.isEnding {
@@ -40,7 +40,11 @@ func (s *leaseScenario) newClient(id uint64, process *world.Process) *leaseClien
 		RequestBatch:     func() { process.Go(c.extendBatch) },
 		ObserveExtension: func(ids.GroupID, time.Duration, bool) {},
 	})
-	for index := range s.shardCount {
+	shardCount := s.shardCount
+	if s.growth != nil {
+		shardCount = s.growth.plannedShardCount
+	}
+	for index := range shardCount {
 		process.Go(func() { c.pollRecalls(ids.GroupID(index + 1)) })
 	}
 	return c
@@ -193,26 +197,26 @@ func (t *leaseThread) NewRequest(operation any) *namespacepb.MutateRequest {
 func (t *leaseThread) Send(
 	request *namespacepb.MutateRequest, directorySlot *uint32,
 ) (*namespacepb.MutateResponse, error) {
-	return t.sendWith(raftcluster.CallLeaderUntilDone, request, directorySlot)
+	return t.sendWith(callOwnerUntilDone, request, directorySlot)
 }
 
-type mutationHandler = func(*raftcluster.Replica) (*namespacepb.MutateResponse, error)
+type mutationHandler = func(*shardLeader) (*namespacepb.MutateResponse, error)
 
 func (t *leaseThread) sendWith(
-	call func(*raftcluster.Cluster, ids.GroupID, mutationHandler) (*namespacepb.MutateResponse, error),
+	call func(*metadata, ids.Inode, mutationHandler) (*namespacepb.MutateResponse, error),
 	request *namespacepb.MutateRequest, directorySlot *uint32,
 ) (*namespacepb.MutateResponse, error) {
 	world.Check(namespace.ValidateMutation(request))
 	mutation := t.cache.BeginMutation(request)
-	response, err := call(t.Cluster, t.GetSlotGroup(request.GetRoutingInode().Slot()),
-		serveOnShard(func(l *shardLeader) (*namespacepb.MutateResponse, error) {
+	response, err := call(t.metadata, request.GetRoutingInode(),
+		func(l *shardLeader) (*namespacepb.MutateResponse, error) {
 			response, err := l.Driver.Mutate(lease.WithRequester(l.ctx, mutation.Request),
 				request.CloneVT(), directorySlot)
 			if err != nil {
 				return nil, err
 			}
 			return l.Leases.GrantMutation(mutation.Request, request, response), nil
-		}))
+		})
 	t.cache.EndMutation(mutation, response)
 	for _, key := range leasepb.ListMutationKeys(request) {
 		t.isUnchangedSource[key] = response.GetExisted()
@@ -236,7 +240,7 @@ func (t *leaseThread) changeInode(inode ids.Inode) {
 		&namespacepb.SetXattr{Inode: number, Name: []byte("user.name")},
 		&namespacepb.SetLock{Inode: number, Lock: exclusive},
 	))
-	if _, err := t.sendWith(raftcluster.CallLeader, request, nil); fserr.Is(err, fserr.Unavailable) {
+	if _, err := t.sendWith(callOwner, request, nil); fserr.Is(err, fserr.Unavailable) {
 		w.Counters["mutation with an unknown outcome"]++
 	}
 }

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -42,6 +44,9 @@ const (
 	bugUnreportedClosedReader
 	bugPinAfterCut
 	bugPublicationWithoutFence
+	bugUntrackedWrites
+	bugUncheckedOwnership
+	bugUncheckedShardCount
 	bugNewHorizonWithOldMarks
 )
 
@@ -67,7 +72,11 @@ type leaseScenario struct {
 
 func runLeaseScenario(w *world.World) error { return runLeasesWithBug(w, noBug) }
 
-func runLeasesWithBug(w *world.World, bug injectedBug) error {
+func runLeaseGrowthScenario(w *world.World) error { return runLeases(w, noBug, new(growthOptions)) }
+
+func runLeasesWithBug(w *world.World, bug injectedBug) error { return runLeases(w, bug, nil) }
+
+func runLeases(w *world.World, bug injectedBug, growth *growthOptions) error {
 	database, err := namespacetest.OpenMemoryDatabase()
 	if err != nil {
 		return err
@@ -80,6 +89,7 @@ func runLeasesWithBug(w *world.World, bug injectedBug) error {
 	newControl := func(*raftcluster.Replica) statestore.StateMachine { return control.NewSteppedState() }
 	s.metadata = newMetadata(w, 1+w.Random.IntN(3), newControl)
 	defer s.Close()
+	s.addGrowth(growth)
 	s.observeCommand = s.applyToReference
 	s.leaseSettings = leaseSettings{
 		duration:         world.DrawElement(w, 100*time.Millisecond, 300*time.Millisecond, time.Second, 3*time.Second),
@@ -118,6 +128,7 @@ func (s *leaseScenario) run() {
 		}
 	}
 	s.InjectFaults(faultPeriod, s.pauseClient, s.pauseClient, s.pauseClient, s.RestartNodeAfterHandover)
+	s.waitForGrowth()
 	s.isEnding = true
 	w.Requiref(w.WaitUntil(time.Minute, func() bool { return s.activeCount == 0 }), "a client's call did not end")
 }
@@ -169,7 +180,15 @@ func (s *leaseScenario) applyToReference(group ids.GroupID, index uint64, comman
 }
 
 func (s *leaseScenario) newReferenceReader(inode ids.Inode) namespace.Reader {
-	return s.references[s.GetSlotGroup(inode.Slot())].NewReader(s.referenceDatabase)
+	// The target of a split has a higher id than its frozen source.
+	groups := slices.Sorted(maps.Keys(s.references))
+	for _, group := range slices.Backward(groups) {
+		if reader := s.references[group].NewReader(s.referenceDatabase); reader.IsLocal(inode) {
+			return reader
+		}
+	}
+	// The source has finished, and the newest shard is not active yet.
+	return s.references[groups[len(groups)-1]].NewReader(s.referenceDatabase)
 }
 
 // checkCache requires that all that the client could answer now is the committed state.

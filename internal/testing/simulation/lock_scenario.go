@@ -42,9 +42,14 @@ type lockClient struct {
 
 func runLockScenario(w *world.World) error { return runLocksWithBug(w, noBug) }
 
-func runLocksWithBug(w *world.World, bug injectedBug) error {
+func runLockGrowthScenario(w *world.World) error { return runLocks(w, noBug, new(growthOptions)) }
+
+func runLocksWithBug(w *world.World, bug injectedBug) error { return runLocks(w, bug, nil) }
+
+func runLocks(w *world.World, bug injectedBug, growth *growthOptions) error {
 	s := &lockScenario{gcScenario: newGCScenario(w, lockShardCount)}
 	defer s.Close()
+	s.addGrowth(growth)
 	s.bug = bug
 	return w.Run(timeLimit, s.run)
 }

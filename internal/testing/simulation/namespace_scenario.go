@@ -30,19 +30,24 @@ type namespaceScenario struct {
 }
 
 func runNamespaceScenario(w *world.World) error {
-	return new(namespaceScenario).runAndCheck(w)
+	return new(namespaceScenario).runAndCheck(w, nil)
 }
 
 func runSplitScenario(w *world.World) error {
-	return (&namespaceScenario{splitsDirectories: true}).runAndCheck(w)
+	return (&namespaceScenario{splitsDirectories: true}).runAndCheck(w, nil)
 }
 
-func (s *namespaceScenario) runAndCheck(w *world.World) error {
+func runNamespaceGrowthScenario(w *world.World) error {
+	return (&namespaceScenario{splitsDirectories: w.DrawChance(0.5)}).runAndCheck(w, new(growthOptions))
+}
+
+func (s *namespaceScenario) runAndCheck(w *world.World, growth *growthOptions) error {
 	s.workload, s.activeCount = namespacetest.NewWorkload(w.Random), namespaceClientCount
 	s.metadata = newMetadata(w, 2+w.Random.IntN(2), func(*raftcluster.Replica) statestore.StateMachine {
 		return control.NewSteppedState()
 	})
 	defer s.Close()
+	s.addGrowth(growth)
 	if err := w.Run(timeLimit, s.run); err != nil {
 		return err
 	}
@@ -67,7 +72,10 @@ func (s *namespaceScenario) run() {
 		}
 		w.NewProcess(fmt.Sprint("client", index)).Go(func() { s.runClient(client, runOperation) })
 	}
-	s.InjectFaults(faultPeriod)
+	if s.growth == nil || s.growth.fault == faultRandom {
+		s.InjectFaults(faultPeriod)
+	}
+	s.waitForGrowth()
 	s.isEnding = true
 	w.Requiref(w.WaitUntil(time.Minute, func() bool { return s.activeCount == 0 }), "a client's call did not end")
 	// Delayed copies of requests may still start transactions.
@@ -151,8 +159,8 @@ func (c *namespaceClient) Send(
 }
 
 func (c *namespaceClient) CallDriver(inode uint64, call namespacetest.DriverCall) (any, error) {
-	return raftcluster.CallLeaderUntilDone(c.Cluster, c.GetSlotGroup(ids.Inode(inode).Slot()),
-		serveOnShard(func(l *shardLeader) (any, error) { return call(l.ctx, l.Driver) }))
+	return callOwnerUntilDone(c.metadata, ids.Inode(inode),
+		func(l *shardLeader) (any, error) { return call(l.ctx, l.Driver) })
 }
 
 func (c *namespaceClient) RunAll(count int, task func(index int)) {

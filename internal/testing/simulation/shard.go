@@ -25,7 +25,7 @@ import (
 // peerAttemptCount bounds the attempts of a call between metadata nodes.
 const peerAttemptCount = 6
 
-// metadata is a cluster with the control group and shardCount shards. Slot s
+// metadata is a cluster with the control group and shardCount shards. Without growth, slot s
 // belongs to the shard 1 + s%shardCount. It implements txn.Peers and shardleader.ClusterMap.
 type metadata struct {
 	*raftcluster.Cluster
@@ -41,6 +41,8 @@ type metadata struct {
 	leaseSettings leaseSettings
 	// maxPeerDelay, if not 0, bounds a further delay of some calls between metadata nodes.
 	maxPeerDelay time.Duration
+	// growth is nil unless shards are split, which raises shardCount.
+	growth *shardGrowth
 }
 
 func newMetadata(
@@ -94,11 +96,30 @@ func (s *shardReplica) Apply(batch *pebble.Batch, index uint64, command []byte) 
 		if m.observeCommand != nil {
 			m.observeCommand(s.replica.Group, index, command)
 		}
+		if m.growth != nil {
+			m.growth.observeEntry(s, batch, command, result.(*namespace.Result))
+		}
 	}
 	return result, nil
 }
 
+func (s *shardReplica) ObserveWrites(batchRepresentation []byte) {
+	if !s.metadata.hasGrowthBug(bugUntrackedWrites) {
+		s.Replica.ObserveWrites(batchRepresentation)
+	}
+}
+
+func (m *metadata) hasGrowthBug(bug injectedBug) bool { return m.growth != nil && m.growth.bug == bug }
+
 func (s *shardReplica) Lead(ctx context.Context, term uint64) {
+	runtime := &shardLeader{shardReplica: s, ctx: ctx, term: term}
+	if growth := s.metadata.growth; growth != nil {
+		runtime.RunInBackground(func() { growth.runSource(ctx, runtime) })
+	}
+	s.RunServicePeriods(ctx, s.replica, runtime, func(ctx context.Context) { s.serve(ctx, term) })
+}
+
+func (s *shardReplica) serve(ctx context.Context, term uint64) {
 	const recoveryInterval, leaseInterval = 500 * time.Millisecond, 200 * time.Millisecond
 	l := &shardLeader{shardReplica: s, ctx: ctx, term: term}
 	l.Leader = s.NewLeader(shardleader.Options{
@@ -137,7 +158,47 @@ func serveOnShard[Response any](
 		if l == nil || l.ctx.Err() != nil {
 			return response, replica.NewNotLeaderError()
 		}
-		return handler(l)
+		if response, err = handler(l); l.CheckServing() != nil {
+			return *new(Response), l.CheckServing()
+		}
+		return response, err
+	}
+}
+
+// serveOnOwner is serveOnShard for a call that the node routes by inode, with its own map.
+func serveOnOwner[Response any](
+	m *metadata, inode ids.Inode, handler func(*shardLeader) (Response, error),
+) func(*raftcluster.Replica) (Response, error) {
+	return func(called *raftcluster.Replica) (response Response, err error) {
+		replica := called.Node.GetReplica(m.GetSlotGroup(inode.Slot()))
+		if replica == nil {
+			return response, fserr.New(fserr.NotLeader, "the node has no replica of the shard of inode %d", inode)
+		}
+		return serveOnShard(func(l *shardLeader) (Response, error) {
+			if err := l.CheckOwnership(inode); err != nil && !m.hasGrowthBug(bugUncheckedOwnership) {
+				return response, err
+			}
+			return handler(l)
+		})(replica)
+	}
+}
+
+// callOwner makes one attempt to run handler on the leader of the shard of inode.
+func callOwner[Response any](
+	m *metadata, inode ids.Inode, handler func(*shardLeader) (Response, error),
+) (Response, error) {
+	return raftcluster.CallLeader(m.Cluster, m.GetSlotGroup(inode.Slot()), serveOnOwner(m, inode, handler))
+}
+
+// callOwnerUntilDone repeats callOwner until the outcome is definite.
+func callOwnerUntilDone[Response any](
+	m *metadata, inode ids.Inode, handler func(*shardLeader) (Response, error),
+) (Response, error) {
+	for {
+		if response, err := callOwner(m, inode, handler); !raftcluster.IsTransient(err) {
+			return response, err
+		}
+		m.world.Sleep(m.world.DrawDuration(0, 40*time.Millisecond))
 	}
 }
 
@@ -162,10 +223,9 @@ func (m *metadata) mutate(
 	request *namespacepb.MutateRequest, directorySlot *uint32,
 ) (*namespacepb.MutateResponse, error) {
 	world.Check(namespace.ValidateMutation(request))
-	return raftcluster.CallLeaderUntilDone(m.Cluster, m.GetSlotGroup(request.GetRoutingInode().Slot()),
-		serveOnShard(func(l *shardLeader) (*namespacepb.MutateResponse, error) {
-			return l.Driver.Mutate(l.ctx, request.CloneVT(), directorySlot)
-		}))
+	return callOwnerUntilDone(m, request.GetRoutingInode(), func(l *shardLeader) (*namespacepb.MutateResponse, error) {
+		return l.Driver.Mutate(l.ctx, request.CloneVT(), directorySlot)
+	})
 }
 
 // readShard performs a linearizable read on the shard of inode.
@@ -188,8 +248,8 @@ func readOnLeader[Response any](
 	if m.world.DrawChance(0.5) {
 		response, err := raftcluster.CallLeaderAndConfirm(m.Cluster, group,
 			func(replica *raftcluster.Replica) (response *Response, quorum *multiraftpb.ReadQuorum, err error) {
-				response, err = serveOnShard(func(l *shardLeader) (_ *Response, err error) {
-					if quorum, err = replica.GetReadQuorum(l.term); err != nil {
+				response, err = serveOnOwner(m, ids.Inode(inode), func(l *shardLeader) (_ *Response, err error) {
+					if quorum, err = l.replica.GetReadQuorum(l.term); err != nil {
 						return nil, err
 					}
 					return txn.ReadUnconfirmed(l.ctx, l.Driver, bindLeader(l))
@@ -200,9 +260,9 @@ func readOnLeader[Response any](
 			return response, err
 		}
 	}
-	return raftcluster.CallLeaderUntilDone(m.Cluster, group, serveOnShard(func(l *shardLeader) (*Response, error) {
+	return callOwnerUntilDone(m, ids.Inode(inode), func(l *shardLeader) (*Response, error) {
 		return txn.Read(l.ctx, l.Driver, bindLeader(l))
-	}))
+	})
 }
 
 // execute logs a command that no intent can block.
@@ -213,7 +273,18 @@ func (m *metadata) execute(group ids.GroupID, command *shardpb.Command) (*namesp
 }
 
 func (m *metadata) GetSlotGroup(slot ids.Slot) ids.GroupID {
-	return ids.GroupID(1 + int(slot)%m.shardCount)
+	if m.growth == nil {
+		return ids.GroupID(1 + int(slot)%m.shardCount)
+	}
+	return m.getSlotGroupOn(m.world.GetCurrentProcess().Machine, slot)
+}
+
+// getSlotGroupOn returns the shard of slot in the map of machine.
+func (m *metadata) getSlotGroupOn(machine string, slot ids.Slot) ids.GroupID {
+	if m.growth == nil {
+		return m.GetSlotGroup(slot)
+	}
+	return ids.GroupID(m.growth.getLayout(machine).SlotShards[slot])
 }
 
 func (m *metadata) GetClusterVersion() version.Format { return version.NewestFormat }

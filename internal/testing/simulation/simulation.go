@@ -33,6 +33,10 @@ var Scenarios = []Scenario{
 	{"leases", runLeaseScenario},
 	{"locks", runLockScenario},
 	{"readers", runReaderScenario},
+	{"growth-namespace", runNamespaceGrowthScenario},
+	{"growth-leases", runLeaseGrowthScenario},
+	{"growth-gc", runGCGrowthScenario},
+	{"growth-locks", runLockGrowthScenario},
 }
 
 // Report describes a run.

@@ -42,8 +42,15 @@ var (
 	transactionEvents = []string{
 		"prepare, MODE_PREDICT", "prepare, MODE_SEQUENTIAL", "prepare, MODE_STAGE", "inquiry about an intent",
 	}
+	growthEvents   = []string{"split step: freeze", "split step: abort", "split step: activate", "split step: prune"}
 	scenarioEvents = map[string][]string{
-		"raft": {"increment", "read", "read on any voter", "client-confirmed read", "read without a confirmation"},
+		"growth-namespace": slices.Concat(growthEvents, transactionEvents),
+		"growth-leases":    append([]string{"lookup from a lease", "long grant"}, growthEvents...),
+		"growth-gc":        append([]string{"swept block", "snapshot", "loop over an old shard list"}, growthEvents...),
+		"growth-locks":     append([]string{"checked lock", "lost lock"}, growthEvents...),
+		"raft": {
+			"increment", "read", "read on any voter", "client-confirmed read", "read without a confirmation",
+		},
 		"namespace": append([]string{
 			"namespace operation, successful=true", "namespace operation, successful=false",
 		}, transactionEvents...),

@@ -15,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 )
@@ -31,6 +32,8 @@ const (
 // cut is a backup whose snapshots are taken and whose blocks are held.
 type cut struct {
 	backup *backuppb.Backup
+	// clusterMap has the shards of the cut.
+	clusterMap *placement.Map
 	// The slices are indexed by shard id minus 1.
 	addresses    []string
 	indexOffsets []uint64
@@ -84,16 +87,18 @@ func Create(ctx context.Context, client *controlclient.Client, output Output) (S
 func takeCut(
 	ctx context.Context, client *controlclient.Client, session ids.SessionID, delay time.Duration,
 ) (*cut, error) {
-	clock, shardCount := client.Endpoint().Clock, len(client.GetMap().GetShards())
+	clock, clusterMap := client.Endpoint().Clock, client.GetMap()
+	shards := clusterMap.GetShards()
 	current := &cut{
-		backup:    &backuppb.Backup{Id: rand.Uint64(), TimeNanoseconds: clock.Now() + int64(delay)},
-		addresses: make([]string, shardCount), indexOffsets: make([]uint64, shardCount),
+		clusterMap: clusterMap,
+		backup:     &backuppb.Backup{Id: rand.Uint64(), TimeNanoseconds: clock.Now() + int64(delay)},
+		addresses:  make([]string, len(shards)), indexOffsets: make([]uint64, len(shards)),
 	}
 	if client.GetMap().Record().GetClusterVersion() >= version.Format5 {
 		current.backup.CreatorSession = uint64(session)
 	}
 	cutTime := time.After(delay)
-	err := client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	err := controlclient.RunOnShards(ctx, shards, func(ctx context.Context, shard ids.GroupID) error {
 		request := &backuppb.PrepareRequest{ShardId: uint32(shard), Backup: current.backup}
 		response, err := leaderclient.Call(ctx, client.GetRouter(), shard, backuppb.Prepare, request)
 		current.addresses[shard-1] = response.GetAddress()
@@ -105,7 +110,7 @@ func takeCut(
 	// Waiting keeps the cluster's clocks from jumping ahead of the wall time.
 	<-cutTime
 	clock.Observe(current.backup.TimeNanoseconds + 1)
-	return current, client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	err = controlclient.RunOnShards(ctx, shards, func(ctx context.Context, shard ids.GroupID) error {
 		for {
 			callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 			request := &backuppb.HoldRequest{ShardId: uint32(shard), BackupId: current.backup.Id}
@@ -117,6 +122,10 @@ func takeCut(
 			}
 		}
 	})
+	if err != nil {
+		return current, err
+	}
+	return current, client.CheckShardCount(ctx, clusterMap)
 }
 
 func (c *cut) writeFile(ctx context.Context, client *controlclient.Client, output Output) error {
@@ -131,16 +140,20 @@ func (c *cut) writeFile(ctx context.Context, client *controlclient.Client, outpu
 	if err != nil {
 		return err
 	}
+	record := clusterMap.Record().CloneVT()
+	if record.Metadata.CountShards() != len(c.addresses) { // A shard was split after the cut.
+		record.Metadata = c.clusterMap.Record().Metadata
+	}
 	file := &fileWriter{compressor: compressor}
 	err = file.writeMessage(&backuppb.FileHeader{
 		FormatVersion: uint32(clusterMap.Record().GetClusterVersion()),
-		Backup:        c.backup, Map: clusterMap.Record(), Epoch: status.Epoch, IndexOffset: slices.Max(c.indexOffsets),
+		Backup:        c.backup, Map: record, Epoch: status.Epoch, IndexOffset: slices.Max(c.indexOffsets),
 		Certificates: certificates,
 	})
 	if err != nil {
 		return err
 	}
-	err = client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+	err = controlclient.RunOnShards(ctx, c.clusterMap.GetShards(), func(ctx context.Context, shard ids.GroupID) error {
 		for afterKey := []byte(nil); ; {
 			callCtx, cancel := rpc.WithStallTimeout(ctx, callTimeout)
 			request := &backuppb.ReadRequest{ShardId: uint32(shard), BackupId: c.backup.Id, AfterKey: afterKey}

@@ -5,14 +5,13 @@ import (
 	"fmt"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/meta/backup"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-// Slots are assigned round-robin. So in a cluster with a multiple of a backup's shards, each shard has slots of only
-// one of the backup's, and its records follow from that one's.
+// In a cluster with a multiple of a backup's shards, each shard gets slots of only one of the backup's, and its
+// records follow from that one's.
 
 // dividedPageBytes is the size from which a shard's pending records are sent.
 const dividedPageBytes = 256 << 10
@@ -44,16 +43,17 @@ func (r *fileReader) readDividedPages(layout *controlpb.MetadataLayout, visit fu
 		}
 		return nil
 	}
+	slotShards := r.header.Map.Metadata.DivideSlots(targetCount)
 	dividers := make([]func(key, value []byte) error, sourceCount)
 	for index := range dividers {
 		division := namespace.Division{
 			Source: ids.GroupID(index + 1), Emit: emit,
-			GetTarget: func(slot ids.Slot) ids.GroupID { return ids.GroupID(layout.SlotShards[slot]) },
+			GetTarget: func(slot ids.Slot) ids.GroupID { return ids.GroupID(slotShards[slot]) },
 		}
 		for target := index + 1; target <= targetCount; target += sourceCount {
 			division.Targets = append(division.Targets, ids.GroupID(target))
 		}
-		dividers[index] = backup.NewDivider(division)
+		dividers[index] = namespace.NewDivider(division).DivideRecord
 	}
 	err := r.readPages(func(page *backuppb.Page) error {
 		for index, key := range page.Keys {

@@ -3,8 +3,8 @@
 // An erasure deletes no block itself. It ends the files' retention, lets garbage collection run, and then has
 // every node purge whatever is deleted. So a block that anything still references stays, and is reported.
 //
-// It takes no lock. Garbage collection waits for the pin of any export or copy that could still have read the
-// files, and the holders are listed again after it.
+// The caller excludes shard splits. It takes no other lock. Garbage collection waits for the pin of any export or
+// copy that could still have read the files, and the holders are listed again after it.
 package erasure
 
 import (
@@ -23,6 +23,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
@@ -47,7 +48,9 @@ type Erasure struct {
 
 	core    *fsclient.Client
 	options Options
-	hashes  map[block.Hash]bool
+	// clusterMap is from the start of the job.
+	clusterMap *placement.Map
+	hashes     map[block.Hash]bool
 	// suffixes has, for each present or former directory on a path, the rest of that path.
 	suffixes map[uint64][]string
 	// directoryPaths is the cache of findDirectoryPath.
@@ -79,7 +82,10 @@ func Resume(ctx context.Context, core *fsclient.Client, receipt *Receipt, option
 func newErasure(
 	ctx context.Context, core *fsclient.Client, receipt *Receipt, options Options, addsFiles bool,
 ) (_ *Erasure, err error) {
-	e := &Erasure{Receipt: receipt, core: core, options: options, suffixes: make(map[uint64][]string)}
+	e := &Erasure{
+		Receipt: receipt, core: core, options: options, clusterMap: core.Control.GetMap(),
+		suffixes: make(map[uint64][]string),
+	}
 	if e.hashes, err = receipt.decodeHashes(); err != nil {
 		return nil, err
 	}
@@ -110,7 +116,9 @@ func (e *Erasure) listHashes() []block.Hash {
 // loses what a later one needs. A nil error does not imply that the receipt is complete.
 func (e *Erasure) Run(ctx context.Context, receiptPath string) error {
 	e.Receipt.IsComplete, e.Receipt.EndTime = false, time.Time{}
-	steps := []func(context.Context) error{e.removeNames, e.ListHolders, e.reclaimFiles, e.ListHolders, e.purgeNodes}
+	steps := []func(context.Context) error{
+		e.removeNames, e.ListHolders, e.reclaimFiles, e.ListHolders, e.purgeNodes, e.checkNoSplit,
+	}
 	for _, step := range steps {
 		if err := e.Receipt.writeFile(receiptPath); err != nil {
 			return err
@@ -122,6 +130,11 @@ func (e *Erasure) Run(ctx context.Context, receiptPath string) error {
 	hasProblem := slices.ContainsFunc(e.Receipt.Outcomes, func(outcome Outcome) bool { return outcome.Problem != "" })
 	e.Receipt.IsComplete, e.Receipt.EndTime = !hasProblem && len(e.Receipt.Holders) == 0, e.getTime()
 	return e.Receipt.writeFile(receiptPath)
+}
+
+// checkNoSplit fails if a split may have copied names to a shard that was not purged.
+func (e *Erasure) checkNoSplit(ctx context.Context) error {
+	return e.core.Control.CheckNoSplit(ctx, e.clusterMap)
 }
 
 func (e *Erasure) removeNames(ctx context.Context) error {
@@ -170,14 +183,14 @@ func (e *Erasure) reclaimFiles(ctx context.Context) error {
 }
 
 func (e *Erasure) eraseHistory(ctx context.Context) error {
-	inodes, clusterMap := e.listInodes(), e.core.Control.GetMap()
+	inodes := e.listInodes()
 	var directories []uint64
 	for _, name := range e.names {
 		directories = append(directories, name.Directory)
 	}
 	slices.Sort(directories)
 	return e.core.Control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		isLocal := func(inode uint64) bool { return clusterMap.GetShard(ids.Inode(inode).Slot()) == shard }
+		isLocal := func(inode uint64) bool { return e.clusterMap.GetShard(ids.Inode(inode).Slot()) == shard }
 		if !slices.ContainsFunc(inodes, isLocal) && !slices.ContainsFunc(directories, isLocal) {
 			return nil
 		}

@@ -49,7 +49,7 @@ func (s Snapshot) IsMetadataDrained(id uint32) bool {
 			return false
 		}
 	}
-	return true
+	return !slices.Contains(s.ClusterMap.Metadata.Split.GetNodeIds(), id)
 }
 
 // IsMetadataReady reports whether every metadata node is up and every group has a leader.

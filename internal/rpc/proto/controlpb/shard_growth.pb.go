@@ -32,8 +32,10 @@ type ShardSplit struct {
 	// Bit s is set if slot s moves.
 	SlotBitmap []byte `protobuf:"bytes,3,opt,name=slot_bitmap,json=slotBitmap,proto3" json:"slot_bitmap,omitempty"`
 	// The first members of the target, and the only disks that may create their replicas.
-	NodeIds       []uint32 `protobuf:"varint,4,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	DiskIds       []uint64 `protobuf:"fixed64,5,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	NodeIds []uint32 `protobuf:"varint,4,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	DiskIds []uint64 `protobuf:"fixed64,5,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	// The members' addresses at the time of the plan, so that their first log entries are equal.
+	Addresses     []string `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *ShardSplit) GetNodeIds() []uint32 {
 func (x *ShardSplit) GetDiskIds() []uint64 {
 	if x != nil {
 		return x.DiskIds
+	}
+	return nil
+}
+
+func (x *ShardSplit) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
 	}
 	return nil
 }
@@ -409,7 +418,7 @@ var File_controlpb_shard_growth_proto protoreflect.FileDescriptor
 
 const file_controlpb_shard_growth_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccontrolpb/shard_growth.proto\x12\x0evulcan.control\"\x93\x01\n" +
+	"\x1ccontrolpb/shard_growth.proto\x12\x0evulcan.control\"\xb1\x01\n" +
 	"\n" +
 	"ShardSplit\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
@@ -417,7 +426,8 @@ const file_controlpb_shard_growth_proto_rawDesc = "" +
 	"\vslot_bitmap\x18\x03 \x01(\fR\n" +
 	"slotBitmap\x12\x19\n" +
 	"\bnode_ids\x18\x04 \x03(\rR\anodeIds\x12\x19\n" +
-	"\bdisk_ids\x18\x05 \x03(\x06R\adiskIds\"`\n" +
+	"\bdisk_ids\x18\x05 \x03(\x06R\adiskIds\x12\x1c\n" +
+	"\taddresses\x18\x06 \x03(\tR\taddresses\"`\n" +
 	"\rSplitProgress\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x14\n" +

@@ -63,8 +63,7 @@ func (step *Step) GetInode() ids.Inode {
 
 // OwnsSlot reports whether the shard stores slot. A nil record stores none.
 func (shard *ShardRecord) OwnsSlot(slot ids.Slot) bool {
-	bitmap := shard.GetSlotBitmap()
-	return int(slot/8) < len(bitmap) && bitmap[slot/8]&(1<<(slot%8)) != 0
+	return HasSlot(shard.GetSlotBitmap(), slot)
 }
 
 // MakeSlotBitmap returns the bitmap of the slots for which isOwned is true.

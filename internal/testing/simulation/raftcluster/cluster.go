@@ -43,6 +43,8 @@ type Cluster struct {
 	nodesByAddress map[string]*Node
 	initialMembers []string
 	plans          []core.GroupPlan
+	// groups has those of plans, and the arguments of AddGroup.
+	groups []ids.GroupID
 
 	segmentBytes     int64
 	maxDiskLatency   time.Duration
@@ -79,6 +81,9 @@ func New(w *world.World, options Options) *Cluster {
 	}
 	c.plans = multirafttest.PlanGroups(initialMemberCount, options.GroupCount,
 		cmp.Or(options.ReplicaCount, world.DrawElement(w, 3, initialMemberCount)))
+	for _, plan := range c.plans {
+		c.AddGroup(plan.Group)
+	}
 	for index := range nodeCount {
 		if node := c.addNode(); index < initialMemberCount {
 			c.initialMembers = append(c.initialMembers, node.address)
@@ -193,26 +198,26 @@ func (c *Cluster) isDurablySettled() bool {
 	isWriting := slices.ContainsFunc(c.nodes, func(n *Node) bool {
 		return n.host != nil && (n.host.appendRecord != nil || n.host.isRoundScheduled)
 	})
-	return !isWriting && !slices.ContainsFunc(c.plans, func(plan core.GroupPlan) bool {
-		return c.findSettledReplicas(plan.Group) == nil
+	return !isWriting && !slices.ContainsFunc(c.groups, func(group ids.GroupID) bool {
+		return c.findSettledReplicas(group) == nil
 	})
 }
 
 // CheckConvergence requires that every group regains all of its replicas, and
 // that they become equal. The faults and the workload must have ended.
 func (c *Cluster) CheckConvergence() {
-	for _, plan := range c.plans {
+	for _, group := range c.groups {
 		var replicas []*Replica
 		isConverged := c.world.WaitUntil(recoveryTimeout, func() bool {
-			replicas = c.findSettledReplicas(plan.Group)
+			replicas = c.findSettledReplicas(group)
 			return replicas != nil && !slices.ContainsFunc(replicas, func(r *Replica) bool {
 				return r.getAppliedIndex() != replicas[0].getAppliedIndex()
 			})
 		})
-		c.world.Requiref(isConverged, "group %d did not converge:%s", plan.Group, c.describeGroup(plan.Group))
+		c.world.Requiref(isConverged, "group %d did not converge:%s", group, c.describeGroup(group))
 		for _, r := range replicas {
 			c.world.Requiref(r.hashKeys() == replicas[0].hashKeys(), "%s and %s differ in group %d",
-				r.Node.address, replicas[0].Node.address, plan.Group)
+				r.Node.address, replicas[0].Node.address, group)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (c *Cluster) DrawFaultDuration() time.Duration {
 
 // drawTarget prefers leaders.
 func (c *Cluster) drawTarget() *Node {
-	if leader := c.FindLeader(world.DrawElement(c.world, c.plans...).Group); leader != nil && c.world.DrawChance(0.5) {
+	if leader := c.FindLeader(world.DrawElement(c.world, c.groups...)); leader != nil && c.world.DrawChance(0.5) {
 		return leader.Node
 	}
 	return world.DrawElement(c.world, c.nodes...)
@@ -130,8 +130,10 @@ func (c *Cluster) blockLink(source, destination *Node, duration time.Duration) {
 }
 
 // isolateNode cuts a node off from its peers. Clients still reach it.
-func (c *Cluster) isolateNode() {
-	isolated, duration := c.drawTarget(), c.DrawFaultDuration()
+func (c *Cluster) isolateNode() { c.isolate(c.drawTarget()) }
+
+func (c *Cluster) isolate(isolated *Node) {
+	duration := c.DrawFaultDuration()
 	for _, peer := range c.nodes {
 		c.blockLink(isolated, peer, duration)
 		c.blockLink(peer, isolated, duration)
@@ -198,7 +200,7 @@ func (c *Cluster) damageLastRecord() {
 
 func (c *Cluster) changeMembers() {
 	w := c.world
-	leader := c.FindLeader(ids.GroupID(w.Random.IntN(len(c.plans))))
+	leader := c.FindLeader(ids.GroupID(w.Random.IntN(len(c.groups))))
 	if leader == nil {
 		return
 	}

@@ -1,0 +1,110 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+// maxPlannedShardCount limits the damage of a typing error, because shards are never merged.
+const maxPlannedShardCount = 1024
+
+// PlanShardCount makes the control leader split shards until there are shardCount. A running split always completes.
+func (e *Editor) PlanShardCount(shardCount uint32) error {
+	layout := e.Next.Metadata
+	switch currentCount := uint32(layout.CountShards()); {
+	case e.Next.GetClusterVersion() < version.Format7:
+		return fserr.New(fserr.Invalid, "the cluster version is %d, expected at least %d; upgrade all servers first",
+			e.Next.GetClusterVersion(), version.Format7)
+	case shardCount < currentCount:
+		return fserr.New(fserr.Invalid, "shard count is %d, but the cluster has %d shards, and they cannot be merged",
+			shardCount, currentCount)
+	case shardCount > max(maxPlannedShardCount, currentCount):
+		return fserr.New(fserr.Invalid, "shard count is %d, expected at most %d", shardCount, maxPlannedShardCount)
+	case shardCount > currentCount && e.Next.CheckUnused() == nil:
+		// A backup may be being restored.
+		return fserr.New(fserr.Invalid, "the cluster has no storage node yet; start them first")
+	case shardCount != max(layout.PlannedShardCount, currentCount):
+		e.EditMetadata().PlannedShardCount = shardCount
+	}
+	return nil
+}
+
+// ChooseSplitSource returns the shard with the most slots and, among those, the most inodes. inodeCounts is indexed
+// by shard id minus 1, and may be short.
+func ChooseSplitSource(layout *controlpb.MetadataLayout, inodeCounts []int64) ids.GroupID {
+	slotCounts := make([]int, len(layout.Groups))
+	for _, shard := range layout.SlotShards {
+		slotCounts[shard]++
+	}
+	inodeCounts = slices.Concat([]int64{0}, inodeCounts, make([]int64, len(layout.Groups)))
+	source := 1
+	for shard, slotCount := range slotCounts {
+		isFuller := slotCount == slotCounts[source] && inodeCounts[shard] > inodeCounts[source]
+		if slotCount > slotCounts[source] || isFuller {
+			source = shard
+		}
+	}
+	return ids.GroupID(source)
+}
+
+// BeginSplit plans a split of source onto its own nodes, from which RebalanceGroups later moves replicas. getDiskID
+// fails for a node that cannot take a replica now.
+func (e *Editor) BeginSplit(source ids.GroupID, getDiskID func(nodeID uint32) (uint64, error)) error {
+	layout := e.Next.Metadata
+	members := layout.Groups[source].NodeIds
+	split := &controlpb.ShardSplit{
+		Source: uint32(source), Target: uint32(len(layout.Groups)), SlotBitmap: chooseMovedSlots(layout, source),
+		NodeIds: slices.Concat(members[1:], members[:1]),
+	}
+	for _, id := range split.NodeIds {
+		diskID, err := getDiskID(id)
+		if err != nil {
+			return fmt.Errorf("metadata node %s %w", layout.FindNode(id).Name, err)
+		}
+		split.DiskIds = append(split.DiskIds, diskID)
+		split.Addresses = append(split.Addresses, layout.FindNode(id).Address)
+	}
+	e.EditMetadata().Split = split
+	return nil
+}
+
+// chooseMovedSlots takes every second slot of source, because hash buckets and partitions use consecutive ones. The
+// root's slot stays, because its shard has the authoritative limits of the projects.
+func chooseMovedSlots(layout *controlpb.MetadataLayout, source ids.GroupID) []byte {
+	var slots []ids.Slot
+	for slot, shard := range layout.SlotShards {
+		if ids.GroupID(shard) == source {
+			slots = append(slots, ids.Slot(slot))
+		}
+	}
+	keptParity := max(slices.Index(slots, ids.RootInode.Slot()), 0) % 2
+	return shardpb.MakeSlotBitmap(func(slot ids.Slot) bool {
+		index, isOwned := slices.BinarySearch(slots, slot)
+		return isOwned && index%2 != keptParity
+	})
+}
+
+// CommitSplit gives the planned slots to target, unless it has them.
+func (e *Editor) CommitSplit(target uint32) error {
+	if int(target) <= e.Next.Metadata.CountShards() {
+		return nil
+	}
+	if e.Next.Metadata.Split.GetTarget() != target {
+		return fserr.New(fserr.Conflict, "the cluster map plans no split into shard %d", target)
+	}
+	layout := e.EditMetadata()
+	for slot := range layout.SlotShards {
+		if shardpb.HasSlot(layout.Split.SlotBitmap, ids.Slot(slot)) {
+			layout.SlotShards[slot] = target
+		}
+	}
+	created := &controlpb.RaftGroup{NodeIds: layout.Split.NodeIds, CreatedVersion: e.Next.Version}
+	layout.Groups, layout.Split = append(layout.Groups, created), nil
+	return nil
+}

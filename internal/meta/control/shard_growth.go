@@ -1,0 +1,154 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// The control leader plans one split at a time, and commits it for its source. Package shardsplit has the protocol.
+
+func (l *leader) growShards(
+	ctx context.Context, request *controlpb.GrowShardsRequest,
+) (*controlpb.GrowShardsResponse, error) {
+	return &controlpb.GrowShardsResponse{}, l.editMap(ctx, func(editor *membership.Editor) error {
+		if int(request.ShardCount) > editor.Next.Metadata.CountShards() {
+			if err := l.state.checkSessionFormats(); err != nil {
+				return err
+			}
+		}
+		return editor.PlanShardCount(request.ShardCount)
+	})
+}
+
+func (l *leader) commitSplit(
+	ctx context.Context, request *controlpb.CommitSplitRequest,
+) (*controlpb.CommitSplitResponse, error) {
+	return &controlpb.CommitSplitResponse{}, l.editMap(ctx, func(editor *membership.Editor) error {
+		return editor.CommitSplit(request.Target)
+	})
+}
+
+func needsSplit(layout *controlpb.MetadataLayout) bool {
+	return layout.GetSplit() == nil && int(layout.GetPlannedShardCount()) > layout.CountShards()
+}
+
+func (l *leader) runShardGrowth() {
+	for ctxtime.Sleep(l.ctx, tickInterval) {
+		if needsSplit(l.getMap().GetMetadata()) {
+			l.growthDelay.Store(l.editMap(l.ctx, l.beginSplit))
+		}
+	}
+}
+
+// beginSplit returns the reason why the next split must wait.
+func (l *leader) beginSplit(editor *membership.Editor) error {
+	layout, current := editor.Next.Metadata, l.nodes.GetHealth(editor.Next, l.getElapsed())
+	if !needsSplit(layout) {
+		return nil
+	}
+	if err := l.state.checkSplitAllowed(); err != nil {
+		return err
+	}
+	if len(l.listUnrecoveredGroups(current)) > 0 {
+		return errors.New("the cluster is recovering from lost metadata disks")
+	}
+	source := membership.ChooseSplitSource(layout, l.shardInodeCounts.Load())
+	if !current.IsGroupSettled(int(source)) {
+		return fmt.Errorf("shard %d has no leader, or its replicas are moving", source)
+	}
+	return editor.BeginSplit(source, func(nodeID uint32) (uint64, error) {
+		switch report, mayRun := l.nodes.GetMetadataReport(nodeID, l.getElapsed()); {
+		case !mayRun || report.GetDiskId() == 0 || report.NodeId != nodeID:
+			return 0, errors.New("is down")
+		case report.Disk.GetIsLow():
+			return 0, errors.New("is low on disk space")
+		default:
+			return report.DiskId, nil
+		}
+	})
+}
+
+// describeGrowth returns nil unless more shards are planned.
+func (l *leader) describeGrowth(current nodehealth.Snapshot) *controlpb.GrowthStatus {
+	layout := current.ClusterMap.GetMetadata()
+	growth := &controlpb.GrowthStatus{PlannedShardCount: layout.GetPlannedShardCount(), State: "starting"}
+	if split := layout.GetSplit(); split != nil {
+		growth.Source, growth.Target = split.Source, split.Target
+		growth.PlannedShardCount = max(growth.PlannedShardCount, split.Target)
+		if report := current.Groups[split.Source]; report == nil {
+			growth.State = "waiting: the shard has no leader"
+		} else if progress := report.Split; progress.GetTarget() == split.Target {
+			growth.CopiedBytes, growth.State = progress.CopiedBytes, cmp.Or(progress.State, growth.State)
+		}
+	} else if !needsSplit(layout) {
+		return nil
+	} else if delay := l.growthDelay.Load(); delay != nil {
+		growth.State = "waiting: " + delay.Error()
+	}
+	return growth
+}
+
+// checkSessionFormats fails while a client is connected whose lease cache cannot follow a split.
+func (s *state) checkSessionFormats() error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.checkSessionFormatsLocked()
+}
+
+func (s *state) checkSessionFormatsLocked() error {
+	oldest, count := s.findLiveSessionLocked(func(record *controlpb.SessionRecord) bool {
+		return version.Format(record.NewestFormat) < version.Format7
+	})
+	if count == 0 {
+		return nil
+	}
+	return fserr.New(fserr.Conflict, "%d clients are too old for shard splits, among them session %d (%s); "+
+		"upgrade them to release %s, or stop them", count, oldest.Id, oldest.Name, version.Release)
+}
+
+func (s *state) checkSplitAllowed() error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.checkSplitAllowedLocked()
+}
+
+func (s *state) checkSplitAllowedLocked() error {
+	if oldest, count := s.findLiveSessionLocked((*controlpb.SessionRecord).GetExcludesSplits); count > 0 {
+		return fserr.New(fserr.Unavailable, "session %d (%s) excludes splits", oldest.Id, oldest.Name)
+	}
+	return s.checkSessionFormatsLocked()
+}
+
+func (s *state) findLiveSessionLocked(
+	matches func(*controlpb.SessionRecord) bool,
+) (oldest *controlpb.SessionRecord, count int) {
+	for _, record := range s.sessions {
+		if record.IsEnded || !matches(record) {
+			continue
+		}
+		if count++; oldest == nil || record.Id < oldest.Id {
+			oldest = record
+		}
+	}
+	return oldest, count
+}
+
+// checkNewSplitLocked repeats the leader's check when the plan is applied, because a session may have opened since.
+func (s *state) checkNewSplitLocked(current, next *controlpb.ClusterMap) error {
+	split := next.GetMetadata().GetSplit()
+	if split != nil && split.Target != current.GetMetadata().GetSplit().GetTarget() {
+		if err := s.checkSplitAllowedLocked(); err != nil {
+			return fserr.New(fserr.Unavailable, "%s", fserr.Classify(err).Message)
+		}
+	}
+	return nil
+}

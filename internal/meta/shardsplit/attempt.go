@@ -1,0 +1,120 @@
+package shardsplit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+const (
+	// A shard freezes only with at most maxFrozenKeyCount keys left to send.
+	maxFrozenKeyCount = 16384
+	// readinessPollInterval paces the wait for the leases and for a project change.
+	readinessPollInterval = 50 * time.Millisecond
+	drainPollInterval     = time.Millisecond
+	// drainTimeout bounds the delay of transactions while an unavailable decider keeps an intent. They then run
+	// for drainPause.
+	drainTimeout = time.Second
+	drainPause   = 4 * time.Second
+)
+
+// attempt is one copy of the source, which lasts at most one term.
+type attempt struct {
+	*Source
+	*copier
+	number uint64
+}
+
+// runAttempt returns nil once the split is prepared.
+func (s *Source) runAttempt(ctx context.Context, plan *controlpb.ShardSplit) error {
+	if err := s.checkSplittable(); err != nil {
+		s.setProgress(plan.Target, 0, "waiting: "+err.Error())
+		return s.options.Runtime.Sleep(ctx, idleInterval)
+	}
+	split := &shardpb.SourceSplit{Target: plan.Target, SlotBitmap: plan.SlotBitmap}
+	begun, err := s.execute(ctx, &shardpb.SplitCommand{Step: &shardpb.SplitCommand_Begin{Begin: split}})
+	if err != nil {
+		return err
+	}
+	split.Attempt = begun.SplitAttempt
+	a := &attempt{Source: s, copier: newCopier(s.options, split), number: split.Attempt}
+	s.options.Replica.SetWriteObserver(a.changes.recordBatch)
+	defer s.options.Replica.SetWriteObserver(nil)
+	for isComplete := false; !isComplete; {
+		a.reportState("copying")
+		if isComplete, err = a.sendNextPage(ctx); err != nil {
+			return err
+		}
+	}
+	if err := a.freezeWhenReady(ctx); err != nil {
+		return err
+	}
+	a.reportState("committing")
+	movedUsage, err := a.sendLastKeys(ctx, s.options.Replica.GetShardRecord())
+	if err == nil {
+		prepare := &shardpb.SplitCommand_Prepare{Prepare: movedUsage}
+		_, err = s.execute(ctx, &shardpb.SplitCommand{Attempt: a.number, Step: prepare})
+	}
+	return err
+}
+
+func (s *Source) checkSplittable() error {
+	return namespace.CheckSplittable(s.options.Replica.GetShardRecord(), s.options.Runtime.Now())
+}
+
+func (a *attempt) reportState(state string) { a.setProgress(a.split.Target, a.copiedBytes, state) }
+
+// freezeWhenReady keeps the target current until the shard is frozen.
+func (a *attempt) freezeWhenReady(ctx context.Context) error {
+	runtime := a.options.Runtime
+	for nextDrain := time.Duration(0); ; {
+		sentCount, err := a.sendChanges(ctx)
+		if err != nil {
+			return err
+		}
+		switch err = a.checkSplittable(); {
+		case sentCount > maxFrozenKeyCount:
+			a.reportState("copying the latest changes")
+			continue
+		case err != nil:
+		case runtime.ReadMonotonicClock() < nextDrain:
+			err = namespace.ErrHasIntents
+		case !a.options.Replica.ShortenLeases():
+			err = errors.New("long leases have not expired")
+		default:
+			if err = a.options.Cluster.CheckCommit(ctx); err == nil {
+				if err = a.drainAndFreeze(ctx); a.options.Replica.GetShardRecord().IsFrozen() {
+					return nil
+				}
+				nextDrain = runtime.ReadMonotonicClock() + drainPause
+			}
+		}
+		a.reportState(fmt.Sprint("waiting: ", err))
+		if err := runtime.Sleep(ctx, readinessPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *attempt) drainAndFreeze(ctx context.Context) error {
+	replica, runtime := a.options.Replica, a.options.Runtime
+	replica.SetDraining(true)
+	defer replica.SetDraining(false)
+	freeze := &shardpb.SplitCommand{Attempt: a.number, Step: &shardpb.SplitCommand_Freeze{Freeze: true}}
+	for deadline := runtime.ReadMonotonicClock() + drainTimeout; runtime.ReadMonotonicClock() < deadline; {
+		if len(replica.ListIntents()) == 0 {
+			if _, err := a.execute(ctx, freeze); !errors.Is(err, namespace.ErrHasIntents) {
+				return err
+			}
+		}
+		if err := runtime.Sleep(ctx, drainPollInterval); err != nil {
+			return err
+		}
+	}
+	return namespace.ErrHasIntents
+}
