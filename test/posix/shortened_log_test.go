@@ -13,8 +13,11 @@ func TestShortenedLog(t *testing.T) {
 }
 
 func testShortenedLogMatchesALocalDisk(t *testing.T, f fixture) {
-	// Each step is a write (w) or an fsync (s) of the job, or a truncation by path (p) or by descriptor (d).
-	for _, steps := range []string{"wspw", "wsdw", "wpw", "wdw", "wswp", "wswd", "wswpwpw", "wdwdwsdww", "wspwswdw"} {
+	// Each step is a write (w) or an fsync (s) of the job, a truncation by path (p) or by descriptor (d),
+	// or an extension (e).
+	for _, steps := range []string{
+		"wspw", "wsdw", "wpw", "wdw", "wswp", "wswd", "wswpwpw", "wdwdwsdww", "wspwswdw", "wepw", "ewdw", "weswpw",
+	} {
 		a, b := f.getPaths(steps)
 		local := t.TempDir() + "/log"
 		for _, path := range []string{a, local} {
@@ -28,6 +31,8 @@ func testShortenedLogMatchesALocalDisk(t *testing.T, f fixture) {
 					require.NoError(t, job.Sync(), steps)
 				case 'p':
 					require.NoError(t, os.Truncate(path, size/2), steps)
+				case 'e':
+					require.NoError(t, os.Truncate(path, size+100), steps)
 				case 'd':
 					truncator := openFile(t, path, os.O_WRONLY)
 					require.NoError(t, truncator.Truncate(size/2), steps)

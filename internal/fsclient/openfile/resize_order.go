@@ -58,26 +58,37 @@ func (w *workingCopy) dropsResizeLocked(baseID uint64) bool {
 	return decision != replaceMissedSaves
 }
 
+// recordLogWriteLocked updates editKinds.logEnd after the edit c.
+func (w *workingCopy) recordLogWriteLocked(c change) {
+	isExtension := w.status.ExtendsBase && (w.writesAtEnd || isExtensionVisible(w.status, w.savedID))
+	continuesLog := w.edits.logEnd > 0 && c.offset == w.edits.logEnd
+	if w.edits.logEnd = 0; !c.isResize && !c.isAppend && (isExtension || continuesLog) {
+		w.edits.logEnd = c.end
+	}
+}
+
+func (w *workingCopy) hasLogWritesLocked() bool {
+	return w.status.Dirty && w.isUsableLocked() && w.edits.hasWrite && w.edits.logEnd > 0 && !w.hasStores
+}
+
 // extendsResizedFileLocked reports whether w has only written beyond its base, which its mount has since emptied, or
-// has only resized. In the second case w must be a log, whose earlier bytes saveLogsBeforeTruncation has saved.
+// is a log that has missed only its mount's resizes. saveLogsBeforeTruncation has saved the bytes that those cut.
 func (w *workingCopy) extendsResizedFileLocked() bool {
 	f, resize, baseID := w.file, w.file.order.lastResize, w.status.Base.ID
-	if f.table.cache == nil || resize.id != f.getNewestIDLocked() || baseID >= resize.id ||
-		!w.status.Dirty || !w.isUsableLocked() || !w.status.ExtendsBase || !w.edits.hasWrite {
+	if f.table.cache == nil || resize.id != f.getNewestIDLocked() || baseID >= resize.id {
 		return false
 	}
-	return resize.isEmpty || w.writesLikeLogLocked() && f.order.lastAppendID <= baseID &&
+	if resize.isEmpty && w.status.Dirty && w.isUsableLocked() && w.status.ExtendsBase && w.edits.hasWrite {
+		return true
+	}
+	return w.hasLogWritesLocked() && f.order.lastAppendID <= baseID &&
 		f.order.appendsAndResizes.leadsFrom(baseID, resize.id)
 }
 
-// writesLikeLogLocked reports whether w extends an empty file or its own version, or writes after a SEEK_END.
-func (w *workingCopy) writesLikeLogLocked() bool {
-	return w.writesAtEnd || isExtensionVisible(w.status, w.savedID)
-}
-
-// isSavableLogLocked is hasSavableExtensionLocked that also accepts a log which has missed its mount's resizes.
+// isSavableLogLocked reports whether w is an extension or a log whose save would replace no other writer's bytes.
 func (w *workingCopy) isSavableLogLocked() bool {
-	return w.hasSavableExtensionLocked() || w.extendsResizedFileLocked() && w.writesLikeLogLocked()
+	return w.hasSavableExtensionLocked() ||
+		w.hasLogWritesLocked() && (w.hasNewestBaseLocked() || w.extendsResizedFileLocked())
 }
 
 // saveLogsBeforeTruncation saves the logs that a truncation to a nonzero size cuts, except that of h, which may be nil.
