@@ -29,7 +29,7 @@ func (c *Client) statPath(
 	if err != nil {
 		return nil, treeclient.WrapPathError(operation, path, err)
 	}
-	return newFileInfo(path, state.Attributes), nil
+	return describeState(path, state), nil
 }
 
 // Chmod sets the permission, setuid, setgid and sticky bits.
@@ -146,4 +146,22 @@ func (c *Client) changeXattr(ctx context.Context, operation, path string, change
 		_, err = c.tree.Meta.SetXattr(ctx, c.tree.Caller, change)
 	}
 	return treeclient.WrapPathError(operation, path, err)
+}
+
+// GetXattr is Client.GetXattr for the open inode. An attribute belongs to the inode, and not to one version.
+func (f *File) GetXattr(name string) (value []byte, err error) {
+	err = f.useHandle(func() (err error) {
+		value, err = f.client.tree.Meta.GetXattr(f.ctx, f.client.tree.Caller, f.inode, name)
+		return err
+	})
+	return value, f.wrapError("getxattr", err)
+}
+
+// SetXattr is Client.SetXattr for the open inode. It takes effect immediately, without a save.
+func (f *File) SetXattr(name string, value []byte) error {
+	return f.wrapError("setxattr", f.useHandle(func() error {
+		change := &namespacepb.SetXattr{Inode: uint64(f.inode), Name: []byte(name), Value: value}
+		_, err := f.client.tree.Meta.SetXattr(f.ctx, f.client.tree.Caller, change)
+		return err
+	}))
 }

@@ -28,6 +28,16 @@ func (c *Client) BindDirectory(ctx context.Context, path string) (*Client, error
 	return bound, nil
 }
 
+// Confine returns a client whose paths start at the directory that path names now, even after its rename, and
+// cannot leave it. As with os.Root, ".." above that directory and absolute symbolic links fail, with EACCES.
+func (c *Client) Confine(ctx context.Context, path string) (*Client, error) {
+	confined, err := c.BindDirectory(ctx, path)
+	if err == nil {
+		confined.tree.Root.Prefix, confined.tree.Root.IsConfined = "", true
+	}
+	return confined, err
+}
+
 // BindEntry is BindDirectory for the inode of any type that a listing has shown at path, even if it has been renamed
 // within its directory since. If it has been removed, it binds what path names now. It also returns the inode's
 // current attributes.
@@ -41,7 +51,7 @@ func (c *Client) BindEntry(ctx context.Context, path string, listed *Attributes)
 	if !state.IsDirectory() {
 		bound.tree.Root.File = &state
 	}
-	return bound, newFileInfo(path, state.Attributes), nil
+	return bound, describeState(path, state), nil
 }
 
 // findListedEntry follows inode into no other directory, which the caller might not be permitted to search.

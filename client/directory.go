@@ -20,7 +20,7 @@ func (c *Client) ReadDir(ctx context.Context, path string) ([]fs.DirEntry, error
 }
 
 func newDirEntry(r *treeclient.DirectoryReader, node treeclient.Node) fs.DirEntry {
-	entry := fs.FileInfoToDirEntry(newFileInfo(node.Entry.Name, node.State.Attributes))
+	entry := fs.FileInfoToDirEntry(describeState(node.Entry.Name, node.State))
 	if r.IsSearchable {
 		return entry
 	}

@@ -220,14 +220,15 @@ func (f *File) Truncate(size int64) error {
 
 // CopyRange copies up to length bytes of source to offset by sharing blocks, and
 // returns the count, which is short only at the end of source. It fails with EINVAL
-// after O_APPEND, and if source is f and the ranges overlap.
+// after O_APPEND, and if source is f and the ranges overlap. No block is even read
+// if source was opened just before the call.
 func (f *File) CopyRange(source *File, sourceOffset, offset, length int64) (count int64, err error) {
 	copyRange := func() (err error) {
 		if err := cmp.Or(checkOffset(sourceOffset), checkOffset(length), f.checkWriteOffset(offset)); err != nil {
 			return err
 		}
 		source.reportRead()
-		count, err = f.handle.CopyRange(f.ctx, f.getActor(), source.handle, sourceOffset, offset, length)
+		count, err = f.handle.CopyNewestRange(f.ctx, f.getActor(), source.handle, sourceOffset, offset, length)
 		return err
 	}
 	err = source.useContents(namespacepb.AccessRead, func() error {
@@ -239,6 +240,7 @@ func (f *File) CopyRange(source *File, sourceOffset, offset, length int64) (coun
 // Stat describes the version that is open, or the working copy.
 func (f *File) Stat() (fs.FileInfo, error) {
 	var attributes *namespacepb.Attributes
+	var version uint64
 	err := f.useHandle(func() error {
 		if f.directory != nil {
 			state, err := f.client.tree.Meta.GetState(f.ctx, f.inode)
@@ -246,13 +248,13 @@ func (f *File) Stat() (fs.FileInfo, error) {
 			return err
 		}
 		current, err := f.handle.Stat(f.ctx)
-		attributes = current.Attributes
+		attributes, version = current.Attributes, f.handle.GetVersionID()
 		return err
 	})
 	if err != nil {
 		return nil, f.wrapError("stat", err)
 	}
-	return newFileInfo(f.path, attributes), nil
+	return newFileInfo(f.path, attributes, version), nil
 }
 
 // ReadDir implements fs.ReadDirFile. Entries are sorted by name.

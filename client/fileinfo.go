@@ -5,6 +5,7 @@ import (
 	"path"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -20,15 +21,23 @@ type Attributes struct {
 	AllocatedBytes int64     `json:"allocated_bytes"`
 	AccessTime     time.Time `json:"access_time"`
 	ChangeTime     time.Time `json:"change_time"`
+	// Version is the number of a regular file's saved version, and increases with each save. Together with
+	// Inode it identifies the contents. For a File with unsaved changes, it is the version that they modify.
+	Version uint64 `json:"version"`
 }
 
 type fileInfo struct {
 	name       string
 	attributes *namespacepb.Attributes
+	version    uint64
 }
 
-func newFileInfo(filePath string, attributes *namespacepb.Attributes) fs.FileInfo {
-	return &fileInfo{name: path.Base(filePath), attributes: attributes}
+func newFileInfo(filePath string, attributes *namespacepb.Attributes, version uint64) fs.FileInfo {
+	return &fileInfo{name: path.Base(filePath), attributes: attributes, version: version}
+}
+
+func describeState(filePath string, state metaclient.State) fs.FileInfo {
+	return newFileInfo(filePath, state.Attributes, state.GetVersion().GetNumber())
 }
 
 func (i *fileInfo) Name() string       { return i.name }
@@ -46,5 +55,6 @@ func (i *fileInfo) Sys() any {
 		AllocatedBytes: int64(i.attributes.AllocatedBytes),
 		AccessTime:     time.Unix(0, i.attributes.AtimeNs),
 		ChangeTime:     time.Unix(0, i.attributes.CtimeNs),
+		Version:        i.version,
 	}
 }

@@ -33,9 +33,7 @@ type Layout struct {
 	// Shard stores the inode, on the metadata nodes at ShardReplicas.
 	Shard         uint32   `json:"shard"`
 	ShardReplicas []string `json:"shard_replicas"`
-	// Version is the number of the current version of a regular file.
-	Version uint64   `json:"version"`
-	Extents []Extent `json:"extents"`
+	Extents       []Extent `json:"extents"`
 	// UnreachableNodes did not answer. They may hold further replicas.
 	UnreachableNodes []string `json:"unreachable_nodes"`
 }
@@ -70,7 +68,7 @@ func (c *Client) Inspect(ctx context.Context, path string) (*Layout, error) {
 	if err != nil {
 		return nil, treeclient.WrapPathError("inspect", path, err)
 	}
-	info, clusterMap := newFileInfo(path, state.Attributes), c.tree.Core.Control.GetMap()
+	info, clusterMap := describeState(path, state), c.tree.Core.Control.GetMap()
 	shard := clusterMap.GetShard(ids.Inode(state.Attributes.Inode).Slot())
 	layout := &Layout{
 		Attributes:       *info.Sys().(*Attributes),
@@ -79,7 +77,6 @@ func (c *Client) Inspect(ctx context.Context, path string) (*Layout, error) {
 		ModificationTime: info.ModTime(),
 		Shard:            uint32(shard),
 		ShardReplicas:    clusterMap.GetReplicaAddresses(shard),
-		Version:          state.Version.GetNumber(),
 	}
 	locator := &replicaLocator{
 		Walk:             c.tree.NewWalk(),

@@ -147,6 +147,15 @@ func (c *Client) Unlink(ctx context.Context, path string) error {
 	return treeclient.WrapPathError("unlink", path, err)
 }
 
+// Rmdir removes an empty directory, and nothing else.
+func (c *Client) Rmdir(ctx context.Context, path string) error {
+	entry, err := c.tree.ResolveEntryName(ctx, path, syscall.EINVAL)
+	if err == nil {
+		err = c.tree.RemoveEntry(ctx, entry, true)
+	}
+	return treeclient.WrapPathError("rmdir", path, err)
+}
+
 // RemoveAll removes path and everything below it, in parallel. It does not
 // follow a symbolic link at path, and succeeds if path does not exist. It stops
 // removing from a directory when that is moved.

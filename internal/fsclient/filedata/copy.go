@@ -10,6 +10,18 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 )
 
+// NewestSource is a Reader whose version was its file's newest at some time in or after Version.Epoch.
+// CopyRange stamps none of its blocks while that epoch can be pinned (G6), and a stamp reads all three copies.
+type NewestSource struct{ *Reader }
+
+// pinSourceEpoch returns a pin whose epoch may serve as the stamp of the blocks of taken (G6), or nil.
+func (s *Store) pinSourceEpoch(source Source, taken *layout) epochPin {
+	if _, isNewest := source.(NewestSource); !isNewest || taken.base.isUnlinked || len(taken.overlay) > 0 {
+		return nil
+	}
+	return s.session.pinEpoch(taken.base.Epoch)
+}
+
 // CopyRange copies up to length bytes from sourceOffset of source to offset,
 // and returns the count, which is short only at the end of source or with an error.
 // It shares blocks instead of transferring them, and holes remain holes. If source
@@ -62,7 +74,7 @@ func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, s
 	if err := checkRange(taken.start+shift, taken.end-taken.start); err != nil {
 		return 0, err
 	}
-	shared, err := w.stampSharedBlocks(ctx, extents)
+	shared, err := w.protectSharedBlocks(ctx, extents, w.store.pinSourceEpoch(source, taken))
 	if err != nil {
 		return 0, err
 	}
@@ -93,9 +105,12 @@ func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, s
 	return position - taken.start, nil
 }
 
-// stampSharedBlocks protects the blocks that a copy of extents shares as if
+// protectSharedBlocks protects the blocks that a copy of extents shares as if
 // this writer had uploaded them (G1). Each has a reference that the caller drops.
-func (w *Writer) stampSharedBlocks(ctx context.Context, extents []extent) (map[block.Hash]*blockSource, error) {
+// It takes ownership of pin, and stamps the blocks if that is nil.
+func (w *Writer) protectSharedBlocks(
+	ctx context.Context, extents []extent, pin epochPin,
+) (map[block.Hash]*blockSource, error) {
 	shared := make(map[block.Hash]*blockSource)
 	var sources []*blockSource
 	for _, next := range extents {
@@ -104,9 +119,15 @@ func (w *Writer) stampSharedBlocks(ctx context.Context, extents []extent) (map[b
 			shared[source.hash], sources = source, append(sources, source)
 		}
 	}
-	pin, err := w.store.stampBlocks(ctx, sources, false)
-	if err != nil {
-		return nil, err
+	if pin == nil {
+		var err error
+		if pin, err = w.store.stampBlocks(ctx, sources, false); err != nil {
+			return nil, err
+		}
+	} else {
+		for _, source := range sources {
+			source.uploadStartTime = time.Time{} // No copy was seen, so the save must check them first (B1).
+		}
 	}
 	addBlockReferences(shared, 1)
 	// operationMu keeps the base from changing.

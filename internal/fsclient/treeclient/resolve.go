@@ -19,6 +19,8 @@ type Root struct {
 	Prefix string
 	// File is set if BindEntry has bound an inode that is not a directory.
 	File *metaclient.State
+	// IsConfined makes ".." in the root and absolute symbolic links fail with EACCES.
+	IsConfined bool
 }
 
 // cutPrefix returns the part of an absolute path below the root, and whether path is inside the root.
@@ -95,6 +97,9 @@ func (w *PathWalk) GetDirectory() ids.Inode {
 func (w *PathWalk) WalkToLastComponent(ctx context.Context) (EntryName, error) {
 	for {
 		entry := EntryName{w.GetDirectory(), w.Components[0]}
+		if entry.Name == ".." && len(w.Directories) == 1 && w.Client.Root.IsConfined {
+			return EntryName{}, syscall.EACCES
+		}
 		if len(w.Components) == 1 {
 			return entry, nil
 		}
@@ -134,6 +139,9 @@ func (w *PathWalk) ExpandSymlink(link metaclient.State) error {
 	}
 	target := string(link.SymlinkTarget)
 	if strings.HasPrefix(target, "/") {
+		if w.Client.Root.IsConfined {
+			return syscall.EACCES
+		}
 		var isInside bool
 		if target, isInside = w.Client.Root.cutPrefix(target); !isInside {
 			return syscall.EXDEV

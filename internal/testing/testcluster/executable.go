@@ -74,7 +74,7 @@ var buildRaceMountOnce = sync.OnceValues(func() (string, error) {
 
 // buildVariant builds bin/NAME/COMMAND with the flags that getFlags returns for that directory.
 func buildVariant(name, command string, getFlags func(directory string) ([]string, error)) (string, error) {
-	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/vulcan-fs/vulcan").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module root: %w", err)
 	}
