@@ -86,6 +86,7 @@ func (o *clusterOptions) createOrGrowCluster(command *cobra.Command) error {
 
 func (o *clusterOptions) newUpCommand() *cobra.Command {
 	var timeout time.Duration
+	var needsS3 bool
 	command := &cobra.Command{
 		Use:   "up --dir DIRECTORY",
 		Short: "Start a cluster, or restart the nodes that are not running",
@@ -97,6 +98,11 @@ adds nodes. The last line of stdout is the comma-separated mount paths.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := o.createOrGrowCluster(command); err != nil {
 				return err
+			}
+			if needsS3 {
+				if err := localcluster.AddS3(o.directory); err != nil {
+					return err
+				}
 			}
 			cluster, nodes, err := o.openCluster()
 			if err != nil {
@@ -111,16 +117,34 @@ adds nodes. The last line of stdout is the comma-separated mount paths.`,
 			if err := cluster.Up(ctx, nodes); err != nil {
 				return err
 			}
-			return o.printResult(map[string]any{"config": cluster.GetAdminConfigPath(), "mounts": mountPaths},
-				func(w io.Writer) {
-					fmt.Fprintf(w, "%d processes serve. Configuration: %s\n", len(nodes), cluster.GetAdminConfigPath())
-					fmt.Fprintln(w, strings.Join(mountPaths, ","))
-				})
+			return o.printRunningCluster(cluster, nodes)
 		},
 	}
 	o.addCountFlags(command)
+	command.Flags().BoolVar(&needsS3, "s3", false, "add an S3 gateway, and print its endpoint and a key")
 	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the nodes to serve")
 	return command
+}
+
+func (o *clusterOptions) printRunningCluster(cluster *localcluster.Cluster, nodes []localcluster.Node) error {
+	access, err := cluster.GetS3Access(nodes)
+	if err != nil {
+		return err
+	}
+	mountPaths := cluster.ListMountPaths(nodes)
+	result := map[string]any{"config": cluster.GetAdminConfigPath(), "mounts": mountPaths}
+	if access != nil {
+		result["s3"] = access
+	}
+	return o.printResult(result, func(w io.Writer) {
+		fmt.Fprintf(w, "%d processes serve. Configuration: %s\n", len(nodes), cluster.GetAdminConfigPath())
+		if access != nil {
+			fmt.Fprintf(w, "The S3 bucket %s is the directory %s. To use it:\n", access.Bucket, access.Directory)
+			fmt.Fprintf(w, "export AWS_ENDPOINT_URL=%s AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s\n",
+				access.Endpoint, access.AccessKey, access.SecretKey)
+		}
+		fmt.Fprintln(w, strings.Join(mountPaths, ","))
+	})
 }
 
 func (o *clusterOptions) newProcessListCommand() *cobra.Command {

@@ -13,31 +13,41 @@ import (
 )
 
 func parseFile(contents []byte) (*File, error) {
+	file, err := decodeDocument[File](contents, false)
+	if err != nil {
+		return nil, err
+	}
+	return file, file.Validate()
+}
+
+// decodeDocument refuses unknown keys. With isSecret, its errors quote nothing from contents but keys.
+func decodeDocument[Document any](contents []byte, isSecret bool) (*Document, error) {
 	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), contents)
 	if err != nil {
 		return nil, err
 	}
-	text, file := string(decoded), new(File)
+	text, file := string(decoded), new(Document)
 	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(file)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return nil, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := invalid.Position()
+		line, column := invalid.Position()
+		if isSecret {
+			return nil, fmt.Errorf("line %d, column %d: invalid syntax, type or repeated key; "+
+				"expected text in quotes, and numbers without", line, column)
+		}
 		return nil, fmt.Errorf("line %d: %w: %q", line, invalid, strings.TrimSpace(strings.Split(text, "\n")[line-1]))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", findInvalidKey(decoded), err)
+		return nil, fmt.Errorf("%s: %w", findInvalidKey[Document](decoded), err)
 	}
 	var document map[string]any
 	if err := toml.Unmarshal(decoded, &document); err != nil {
 		return nil, err
 	}
-	if err := checkKeyCase("", document); err != nil {
-		return nil, err
-	}
-	return file, file.Validate()
+	return file, checkKeyCase("", document)
 }
 
 // checkKeyCase refuses keys that are not in lower case. The decoder matches them to fields regardless of case,
@@ -57,12 +67,12 @@ func checkKeyCase(prefix string, table map[string]any) error {
 
 // findInvalidKey returns the first key whose value fails to decode on its own.
 // The decoder gives no position when a value type refuses a number or a boolean.
-func findInvalidKey(text []byte) string {
+func findInvalidKey[Document any](text []byte) string {
 	var document map[string]any
 	_ = toml.Unmarshal(text, &document) // The values before any syntax error are enough.
 	isInvalid := func(name string, value any) bool {
 		fragment, _ := toml.Marshal(map[string]any{name: value})
-		return toml.Unmarshal(fragment, new(File)) != nil
+		return toml.Unmarshal(fragment, new(Document)) != nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(document)) {
 		section, _ := document[name].(map[string]any)

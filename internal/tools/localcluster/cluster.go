@@ -37,6 +37,7 @@ const (
 	RoleMeta    Role = "meta"
 	RoleStorage Role = "storage"
 	RoleMount   Role = "mount"
+	RoleS3      Role = "s3"
 )
 
 // Node is one process of a cluster.

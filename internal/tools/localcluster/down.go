@@ -14,7 +14,7 @@ const stopTimeout = 20 * time.Second
 // that they can still save and close their sessions.
 func (c *Cluster) Down(nodes []Node) error {
 	var failures []error
-	for _, role := range []Role{RoleMount, RoleStorage, RoleMeta} {
+	for _, role := range []Role{RoleS3, RoleMount, RoleStorage, RoleMeta} {
 		tier := filterNodes(nodes, func(node Node) bool { return node.Role == role })
 		if c.stopNodes(tier, syscall.SIGTERM) != nil {
 			failures = append(failures, c.KillNodes(tier))

@@ -81,14 +81,25 @@ func (c *Cluster) Grow(spec Spec) ([]Node, error) {
 	return added, c.saveNodes(added, spec)
 }
 
-// assignNodes appends the missing nodes to c.Nodes and returns them.
-func (c *Cluster) assignNodes(spec Spec) ([]Node, error) {
-	nodes := slices.Clone(c.Nodes)
+func (c *Cluster) listTakenAddresses() map[string]bool {
 	takenAddresses := make(map[string]bool)
-	for _, node := range nodes {
+	for _, node := range c.Nodes {
 		takenAddresses[node.Address] = true
 		takenAddresses[strings.Replace(node.MetricsAddress, LoopbackHost, node.Host, 1)] = true
 	}
+	return takenAddresses
+}
+
+func (n *Node) assignAddresses(takenAddresses map[string]bool) error {
+	port, portErr := reservePort(n.Host, takenAddresses)
+	metricsPort, metricsPortErr := reservePort(n.Host, takenAddresses)
+	n.Address, n.MetricsAddress = net.JoinHostPort(n.Host, port), net.JoinHostPort(LoopbackHost, metricsPort)
+	return cmp.Or(portErr, metricsPortErr)
+}
+
+// assignNodes appends the missing nodes to c.Nodes and returns them.
+func (c *Cluster) assignNodes(spec Spec) ([]Node, error) {
+	nodes, takenAddresses := slices.Clone(c.Nodes), c.listTakenAddresses()
 	for _, tier := range []struct {
 		Tier
 		role     Role
@@ -104,13 +115,9 @@ func (c *Cluster) assignNodes(spec Spec) ([]Node, error) {
 			if len(tier.Hosts) > 0 {
 				node.Host = tier.Hosts[index%len(tier.Hosts)]
 			}
-			port, portErr := reservePort(node.Host, takenAddresses)
-			metricsPort, metricsPortErr := reservePort(node.Host, takenAddresses)
-			if err := cmp.Or(portErr, metricsPortErr); err != nil {
+			if err := node.assignAddresses(takenAddresses); err != nil {
 				return nil, err
 			}
-			node.Address, node.MetricsAddress = net.JoinHostPort(node.Host, port),
-				net.JoinHostPort(LoopbackHost, metricsPort)
 			nodes = append(nodes, node)
 		}
 	}
@@ -120,7 +127,7 @@ func (c *Cluster) assignNodes(spec Spec) ([]Node, error) {
 }
 
 var certificateRoles = map[Role]pki.Role{
-	RoleMeta: pki.RoleMeta, RoleStorage: pki.RoleStorage, RoleMount: pki.RoleClient,
+	RoleMeta: pki.RoleMeta, RoleStorage: pki.RoleStorage, RoleMount: pki.RoleClient, RoleS3: pki.RoleClient,
 }
 
 // saveNodes writes the credentials and configuration of nodes, then the manifest.
@@ -142,7 +149,7 @@ func (c *Cluster) saveNodes(nodes []Node, spec Spec) error {
 		}
 		if node.Role == RoleMount {
 			file.Mount.Path, file.Mount.PeerAddress = filepath.Join("..", "mnt", node.Name), node.Address
-		} else {
+		} else if node.Role != RoleS3 {
 			file.DataDirectory, file.Address = filepath.Join("..", "data", node.Name), node.Address
 		}
 		if spec.Configure != nil {

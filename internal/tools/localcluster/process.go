@@ -100,6 +100,11 @@ func (c *Cluster) StartNode(node Node) error {
 	if node.Role == RoleMount && c.MountExecutable != "" {
 		arguments[0] = c.MountExecutable
 	}
+	if node.Role == RoleS3 {
+		if arguments, err = c.getS3Arguments(node); err != nil {
+			return err
+		}
+	}
 	if c.GetCommandPrefix != nil {
 		arguments = append(c.GetCommandPrefix(node), arguments...)
 	}

@@ -46,7 +46,10 @@ func (c *Cluster) Up(ctx context.Context, nodes []Node) error {
 		}
 		readinessErr := launch.checkReadiness(ctx)
 		if readinessErr == nil {
-			return claimRootDirectory(ctx, adminFile, endpoint)
+			if err := claimRootDirectory(ctx, adminFile, endpoint); err != nil {
+				return err
+			}
+			return c.createS3Directory(ctx, nodes)
 		}
 		if !ctxtime.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("the cluster in %s is not ready: %w", c.Directory, readinessErr)
@@ -121,7 +124,7 @@ func (l *launchProgress) checkReadiness(ctx context.Context) error {
 	}
 	for ; len(l.pending) > 0; l.pending = l.pending[1:] {
 		node := l.pending[0]
-		if node.Role != RoleMount && !isUp[node.Name] && !l.isRemoved(ctx, node) {
+		if node.Role != RoleMount && node.Role != RoleS3 && !isUp[node.Name] && !l.isRemoved(ctx, node) {
 			return fmt.Errorf("%s has not registered; see %s", node.Name, l.cluster.GetLogPath(node))
 		}
 		if err := l.probeNode(ctx, node); err != nil {
@@ -134,6 +137,9 @@ func (l *launchProgress) checkReadiness(ctx context.Context) error {
 func (l *launchProgress) probeNode(ctx context.Context, node Node) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	if node.Role == RoleS3 {
+		return probeS3(ctx, node)
+	}
 	if node.Role != RoleMount {
 		_, err := nodepb.Ping.Call(ctx, l.control.Endpoint().Pool, node.Address, &nodepb.PingRequest{})
 		return err

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+)
+
+const transferBufferBytes = 1 << 20
+
+// requestBody is the payload of a put or a part.
+type requestBody struct {
+	// reader verifies the signature, Content-MD5 and a trailing checksum, and reports a mismatch in place of EOF.
+	reader io.Reader
+	length *int64
+	// expected has a value if a header gave one. The library does not verify that.
+	expected checksum
+}
+
+// Read makes every failure an S3 error, so that none is taken for the cluster's.
+func (r requestBody) Read(buffer []byte) (int, error) {
+	count, err := r.reader.Read(buffer)
+	if _, isConverted := errors.AsType[s3err.S3Error](err); err != nil && !isConverted &&
+		err != io.EOF { //nolint:errorlint // Only the bare value is the end of a stream.
+		err = s3err.GetAPIError(s3err.ErrIncompleteBody)
+	}
+	return count, err
+}
+
+// copyTo reads the body to its end, verifies it, and returns its ETag and checksum.
+func (r requestBody) copyTo(destination io.Writer) (record, error) {
+	result, count, err := copyAndHash(destination, r, r.expected.Algorithm)
+	if err != nil {
+		return record{}, err
+	}
+	if _, isChunked := r.reader.(middlewares.ChecksumReader); isChunked && count != aws.ToInt64(r.length) {
+		return record{}, s3err.GetAPIError(s3err.ErrIncompleteBody)
+	}
+	return result, result.Checksum.verify(r.expected.Value)
+}
+
+// copyAndHash returns the ETag of source and, unless algorithm is empty, its checksum.
+func copyAndHash(
+	destination io.Writer, source io.Reader, algorithm types.ChecksumAlgorithm,
+) (result record, count int64, err error) {
+	hashType := utils.HashTypeNone
+	if algorithm != "" {
+		result.Checksum = checksum{Algorithm: algorithm, Type: types.ChecksumTypeFullObject}
+		hashType = result.Checksum.getHashType()
+	}
+	checksumHash, err := utils.NewHash(hashType)
+	if err != nil {
+		return record{}, 0, s3err.GetAPIError(s3err.ErrInvalidChecksumAlgorithm)
+	}
+	md5Hash, buffer := md5.New(), bufpool.Get(transferBufferBytes)
+	defer bufpool.Put(buffer)
+	count, err = io.CopyBuffer(io.MultiWriter(md5Hash, checksumHash, destination), source, buffer)
+	result.ETag, result.Checksum.Value = fmt.Sprintf(`"%x"`, md5Hash.Sum(nil)), utils.Base64SumString(checksumHash.Sum(nil))
+	return result, count, err
+}

@@ -1,0 +1,258 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/vulcan-fs/vulcan/client"
+)
+
+const minPartBytes = 5 << 20
+
+// completion is one request to complete an upload.
+type completion struct {
+	*upload
+	input      *s3.CompleteMultipartUploadInput
+	etag       string
+	mayReplace bool
+}
+
+func newCompletion(u *upload, input *s3.CompleteMultipartUploadInput) (c *completion, err error) {
+	c = &completion{upload: u, input: input}
+	parts := input.MultipartUpload.Parts
+	if c.etag, err = backend.ComputeMultipartETagFromPartETags(u.id, parts); err != nil {
+		return nil, err
+	}
+	for index := 1; index < len(parts); index++ {
+		if *parts[index].PartNumber <= *parts[index-1].PartNumber {
+			return nil, s3err.GetInvalidPartOrderErr(u.id)
+		}
+	}
+	c.mayReplace, err = parseWriteConditions(input.IfMatch, input.IfNoneMatch)
+	return c, err
+}
+
+// run returns the published claim. A repeated request gets the same one.
+func (c *completion) run() (claim, error) {
+	for {
+		current, err := c.findClaim()
+		if err != nil {
+			return current, err
+		}
+		if current.record == nil {
+			if err := c.joinAndClaim(current.number); err != nil {
+				return current, err
+			}
+			continue
+		}
+		if current.ObjectName == "" {
+			return current, s3err.GetNoSuchUploadErr(c.id)
+		}
+		isPublished, err := c.settleClaim(current)
+		if err != nil {
+			return current, err
+		}
+		if !isPublished {
+			continue
+		}
+		if err := c.removeParts(); err != nil {
+			slog.Warn("the parts of a completed upload stay until it expires", "upload", c.directory, "error", err)
+		}
+		if current.ETag != c.etag {
+			return current, s3err.GetNoSuchUploadErr(c.id)
+		}
+		return current, nil
+	}
+}
+
+// joinAndClaim succeeds if the claim with number exists afterwards, whichever request has created it.
+func (c *completion) joinAndClaim(number int) error {
+	joined, err := c.joinParts()
+	if err != nil {
+		// The request that has ended the upload may have removed the parts.
+		if isClaimed, _ := c.checkExistence(c.getNumberedPath(claimPrefix, number)); isClaimed {
+			return nil
+		}
+		return err
+	}
+	isCreated, err := c.createClaim(claim{number, &joined})
+	if !isCreated && err == nil { // After an error, the claim may exist.
+		_ = c.files.Unlink(c.ctx, c.getPath(joined.ObjectName)) // Otherwise removeParts does.
+	}
+	return err
+}
+
+// settleClaim publishes the object of current if it has the listed parts, and otherwise withdraws it. A refused
+// publication is withdrawn too, so that the client can repeat or abort the upload.
+func (c *completion) settleClaim(current claim) (isPublished bool, err error) {
+	objectPath, key := c.getPath(current.ObjectName), c.description.Key
+	rename := c.files.RenameNoReplace
+	if c.mayReplace {
+		rename = c.files.Rename
+	}
+	var publishErr error
+	if current.ETag == c.etag {
+		publishErr = c.publishAt(key, func() error {
+			if isPending, err := c.checkExistence(objectPath); !isPending {
+				return err
+			}
+			err := rename(c.ctx, objectPath, string(key))
+			isPublished = err == nil
+			return err
+		})
+	}
+	if isPublished {
+		return true, nil
+	}
+	c.removeEmptyParents(key)
+	if isPublished, err = c.withdrawClaim(current); isPublished {
+		return true, nil
+	}
+	return false, cmp.Or(err, publishErr)
+}
+
+// joinParts saves the object in the upload's directory, and returns the record for its claim. It shares the
+// blocks of the parts, and reads none (G6).
+func (c *completion) joinParts() (record, error) {
+	file, _, err := c.createTemporary(c.description.Key)
+	if err != nil {
+		return record{}, err
+	}
+	defer c.removeEmptyParents(c.description.Key)
+	defer file.Discard()
+	var parts []*openedFile
+	var size int64
+	for index, listed := range c.input.MultipartUpload.Parts {
+		part, err := c.appendPart(file.File, size, listed, index == len(c.input.MultipartUpload.Parts)-1)
+		if err != nil {
+			return record{}, err
+		}
+		parts, size = append(parts, part), size+part.info.Size()
+	}
+	if expected := c.input.MpuObjectSize; expected != nil && *expected != size {
+		return record{}, s3err.GetIncorrectMpObjectSizeErr(size, *expected)
+	}
+	r := record{ETag: c.etag, Headers: c.description.Headers}
+	if r.Checksum, err = c.combineChecksums(parts); err != nil {
+		return record{}, err
+	}
+	if _, err := writeRecord(file.File, r); err != nil {
+		return record{}, err
+	}
+	name := objectPrefix + rand.Text()
+	return record{ETag: r.ETag, Checksum: r.Checksum, ObjectName: name}, c.convertAbsence(file.Publish(c.getPath(name), false))
+}
+
+// appendPart checks the ETag on the handle that it copies, because a request can replace the part meanwhile.
+func (c *completion) appendPart(
+	destination *client.File, offset int64, listed types.CompletedPart, isLast bool,
+) (*openedFile, error) {
+	invalidPartErr := s3err.GetInvalidPartErr(c.id, *listed.PartNumber, *listed.ETag)
+	part, err := c.openFile(c.getPartPath(int(*listed.PartNumber)))
+	if isAbsent(err) {
+		return nil, invalidPartErr
+	} else if err != nil {
+		return nil, err
+	}
+	defer part.Discard()
+	expected := findChecksum(&listed, part.Checksum.Algorithm)
+	if !backend.AreEtagsSame(part.ETag, *listed.ETag) ||
+		expected.Algorithm != part.Checksum.Algorithm || part.Checksum.verify(expected.Value) != nil {
+		return nil, invalidPartErr
+	}
+	if !isLast && part.info.Size() < minPartBytes {
+		return nil, s3err.GetEntityTooSmallErr(part.info.Size(), minPartBytes)
+	}
+	_, err = destination.CopyRange(part.File, 0, offset, part.info.Size())
+	return part, err
+}
+
+// combineChecksums derives the object's checksum from those of its parts, and verifies the request's.
+func (c *completion) combineChecksums(parts []*openedFile) (result checksum, err error) {
+	declared := c.description.Checksum
+	expected := findChecksum(c.input, declared.Algorithm)
+	if expected.Algorithm == "" {
+		return checksum{}, nil
+	}
+	if declared.Type != "" && c.input.ChecksumType != "" && c.input.ChecksumType != declared.Type {
+		return result, s3err.GetChecksumTypeMismatchOnMpErr(declared.Type)
+	}
+	result = checksum{Algorithm: expected.Algorithm, Type: cmp.Or(declared.Type, c.input.ChecksumType)}
+	if result.Type == "" {
+		result.Type = types.ChecksumTypeFullObject
+		if strings.Contains(expected.Value, "-") {
+			result.Type = types.ChecksumTypeComposite
+		}
+	}
+	for _, part := range parts {
+		if part.Checksum.Algorithm != result.Algorithm {
+			return result, s3err.GetChecksumTypeMismatchErr(result.Algorithm, part.Checksum.Algorithm)
+		}
+	}
+	combine := combineCRCs
+	if result.Type == types.ChecksumTypeComposite {
+		combine = hashChecksums
+	}
+	if result.Value, err = combine(parts); err != nil {
+		return result, s3err.GetChecksumSchemaMismatchErr(result.Algorithm, result.Type)
+	}
+	return result, result.verify(expected.Value)
+}
+
+func combineCRCs(parts []*openedFile) (value string, err error) {
+	value = parts[0].Checksum.Value
+	for _, part := range parts[1:] {
+		if value, err = utils.AddCRCChecksum(part.Checksum.Algorithm, value, part.Checksum.Value, part.info.Size()); err != nil {
+			break
+		}
+	}
+	return value, err
+}
+
+func hashChecksums(parts []*openedFile) (string, error) {
+	composite, err := utils.NewCompositeChecksumReader(parts[0].Checksum.getHashType())
+	if err != nil {
+		return "", err
+	}
+	for _, part := range parts {
+		if err := composite.Process(part.Checksum.Value); err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprintf("%s-%d", composite.Sum(), len(parts)), nil
+}
+
+func (f *fileBackend) CompleteMultipartUpload(
+	request context.Context, input *s3.CompleteMultipartUploadInput,
+) (result s3response.CompleteMultipartUploadResult, _ string, err error) {
+	defer convertError(&err)
+	u, err := f.openUpload(request, input.Bucket, input.Key, aws.ToString(input.UploadId))
+	if err != nil {
+		return result, "", err
+	}
+	c, err := newCompletion(u, input)
+	if err != nil {
+		return result, "", err
+	}
+	published, err := c.run()
+	if err != nil {
+		return result, "", err
+	}
+	result.Bucket, result.Key, result.ETag = input.Bucket, input.Key, &published.ETag
+	if published.Checksum.storeIn(&result); published.Checksum.Type != "" {
+		result.ChecksumType = &published.Checksum.Type
+	}
+	return result, "", nil
+}

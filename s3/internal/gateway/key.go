@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"fmt"
+	"path"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+const (
+	maxKeyBytes       = 1024
+	maxComponentBytes = 255
+)
+
+// objectKey is a valid key, which is also its path in the bucket. A trailing slash means a directory.
+type objectKey string
+
+func parseKey(key string) (objectKey, error) {
+	if len(key) > maxKeyBytes {
+		return "", s3err.GetKeyTooLongErr(int64(len(key)), maxKeyBytes)
+	}
+	for name := range strings.SplitSeq(strings.TrimSuffix(key, "/"), "/") {
+		switch {
+		case len(name) > maxComponentBytes:
+			return "", describeError(s3err.ErrKeyTooLong,
+				fmt.Sprintf("A component of the key has %d bytes, expected at most %d.", len(name), maxComponentBytes))
+		case name == "", name == ".", name == "..", strings.ContainsRune(name, 0), isHiddenName(name):
+			return "", describeError(s3err.ErrInvalidRequest,
+				fmt.Sprintf("The key has the component %q, which is reserved or is not a valid file name.", name))
+		}
+	}
+	return objectKey(strings.Clone(key)), nil
+}
+
+// isHiddenName reports whether a directory entry is absent from the bucket.
+func isHiddenName(name string) bool {
+	return name == stagingName || !utf8.ValidString(name) || namespacepb.IsTemporaryName([]byte(name))
+}
+
+func (k objectKey) isDirectory() bool { return strings.HasSuffix(string(k), "/") }
+
+func (k objectKey) getPath() string { return strings.TrimSuffix(string(k), "/") }
+
+// getParent returns the path of the key's directory, or "." for the bucket.
+func (k objectKey) getParent() string { return path.Dir(k.getPath()) }
+
+// checkVersionID accepts only the version of an object in a bucket without versioning.
+func checkVersionID(versionID string) error {
+	if versionID != "" && versionID != "null" {
+		return s3err.GetAPIError(s3err.ErrNoSuchVersion)
+	}
+	return nil
+}

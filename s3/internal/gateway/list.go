@@ -1,0 +1,234 @@
+package gateway
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+)
+
+// listing is one page of keys, in byte order.
+type listing struct {
+	*bucket
+	prefix, delimiter string
+	maxCount          int
+	// marker is the last key or common prefix that this page or an earlier one has.
+	marker string
+
+	entries     []listedEntry
+	prefixes    []types.CommonPrefix
+	isTruncated bool
+}
+
+type listedEntry struct {
+	key   string
+	entry fs.DirEntry
+}
+
+// visitDirectory adds the keys that begin with directoryKey, which is empty or ends with a slash. An unreadable
+// directory fails the page, because a client would take the omitted keys for deleted ones.
+func (l *listing) visitDirectory(directoryKey string) error {
+	directory, err := l.openFile("./" + directoryKey)
+	if isAbsent(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	children, err := directory.ReadDir(-1)
+	if directory.Discard(); isRemoved(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var entries []listedEntry
+	for _, child := range children {
+		key := directoryKey + child.Name()
+		if child.IsDir() {
+			key += "/"
+		}
+		isPending := key > l.marker || child.IsDir() && strings.HasPrefix(l.marker, key)
+		if isPending && strings.HasPrefix(key, l.prefix) && len(key) <= maxKeyBytes && !isHiddenName(child.Name()) {
+			entries = append(entries, listedEntry{key, child})
+		}
+	}
+	slices.SortFunc(entries, func(a, b listedEntry) int { return strings.Compare(a.key, b.key) })
+	if directory.ETag != "" && directoryKey != "" && strings.HasPrefix(directoryKey, l.prefix) {
+		l.addKey(listedEntry{directoryKey, fs.FileInfoToDirEntry(directory.info)})
+	}
+	for _, next := range entries {
+		if err := l.visitEntry(next); err != nil || l.isTruncated {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *listing) visitEntry(next listedEntry) error {
+	switch next.entry.Type() {
+	case fs.ModeDir:
+		if l.findCommonPrefix(next.key) == "" {
+			return l.visitDirectory(next.key)
+		}
+	case fs.ModeSymlink:
+		// Links to directories are not followed, because they can form cycles.
+		target, err := l.files.Stat(l.ctx, next.key)
+		if isAbsent(err) || errors.Is(err, fs.ErrPermission) || err == nil && !target.Mode().IsRegular() {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		next.entry = fs.FileInfoToDirEntry(target)
+	case 0:
+	default:
+		return nil
+	}
+	l.addKey(next)
+	return nil
+}
+
+// findCommonPrefix returns what represents key in the listing, or "" if key is listed itself.
+func (l *listing) findCommonPrefix(key string) string {
+	index := strings.Index(key[len(l.prefix):], l.delimiter)
+	if l.delimiter == "" || index < 0 {
+		return ""
+	}
+	return key[:len(l.prefix)+index+len(l.delimiter)]
+}
+
+func (l *listing) addKey(next listedEntry) {
+	commonPrefix := l.findCommonPrefix(next.key)
+	if commonPrefix != "" {
+		next.key = commonPrefix
+	}
+	switch {
+	case next.key <= l.marker:
+	case len(l.entries)+len(l.prefixes) == l.maxCount:
+		l.isTruncated = true
+	case commonPrefix != "":
+		l.prefixes, l.marker = append(l.prefixes, types.CommonPrefix{Prefix: &commonPrefix}), commonPrefix
+	default:
+		l.entries, l.marker = append(l.entries, next), next.key
+	}
+}
+
+// describeEntry returns an object without a key if the entry has been removed.
+func (l *listing) describeEntry(listed listedEntry) (s3response.Object, error) {
+	object, err := l.openObject(objectKey(listed.key))
+	switch {
+	case err == nil:
+		object.Discard()
+	case errors.Is(err, s3err.GetAPIError(s3err.ErrNoSuchKey)):
+		return s3response.Object{}, nil
+	case errors.Is(err, fs.ErrPermission): // The record of an unreadable file is unreadable too.
+		object = new(openedFile)
+		if object.info, err = listed.entry.Info(); err == nil {
+			object.ETag = deriveETag(object.info)
+		}
+	}
+	if err != nil {
+		return s3response.Object{}, err
+	}
+	owner := strconv.FormatUint(uint64(getAttributes(object.info).UID), 10)
+	return s3response.Object{
+		Key: &listed.key, ETag: &object.ETag, Size: new(object.info.Size()), LastModified: new(object.info.ModTime()),
+		StorageClass: types.ObjectStorageClassStandard, Owner: &types.Owner{ID: &owner},
+	}, nil
+}
+
+func (f *fileBackend) ListObjects(
+	request context.Context, input *s3.ListObjectsInput,
+) (result s3response.ListObjectsResult, err error) {
+	defer convertError(&err)
+	b, err := f.openBucket(request, *input.Bucket)
+	if err != nil {
+		return result, err
+	}
+	l := &listing{
+		bucket: b, prefix: aws.ToString(input.Prefix), delimiter: aws.ToString(input.Delimiter),
+		marker: aws.ToString(input.Marker), maxCount: int(aws.ToInt32(input.MaxKeys)),
+	}
+	directoryKey := l.prefix[:strings.LastIndexByte(l.prefix, '/')+1]
+	if _, keyErr := parseKey(directoryKey); (keyErr == nil || directoryKey == "") && l.maxCount > 0 {
+		if err := l.visitDirectory(strings.Clone(directoryKey)); err != nil {
+			return result, err
+		}
+	}
+	objects := make([]s3response.Object, len(l.entries))
+	err = runInParallel(len(objects), func(index int) (err error) {
+		objects[index], err = l.describeEntry(l.entries[index])
+		return err
+	})
+	result = s3response.ListObjectsResult{
+		Name: input.Bucket, Prefix: &l.prefix, Delimiter: utils.GetStringPtr(l.delimiter), Marker: input.Marker,
+		MaxKeys: input.MaxKeys, IsTruncated: &l.isTruncated, CommonPrefixes: l.prefixes,
+		Contents: slices.DeleteFunc(objects, func(object s3response.Object) bool { return object.Key == nil }),
+	}
+	if l.isTruncated {
+		result.NextMarker = &l.marker
+	}
+	return result, err
+}
+
+// ListObjectsV2 encodes its token, because XML cannot carry every key.
+func (f *fileBackend) ListObjectsV2(
+	request context.Context, input *s3.ListObjectsV2Input,
+) (result s3response.ListObjectsV2Result, err error) {
+	marker, err := base64.RawURLEncoding.DecodeString(aws.ToString(input.ContinuationToken))
+	if err != nil {
+		return result, describeError(s3err.ErrInvalidRequest, "The continuation token is not one of this gateway.")
+	}
+	page, err := f.ListObjects(request, &s3.ListObjectsInput{
+		Bucket: input.Bucket, Prefix: input.Prefix, Delimiter: input.Delimiter, MaxKeys: input.MaxKeys,
+		Marker: new(max(string(marker), aws.ToString(input.StartAfter))),
+	})
+	result = s3response.ListObjectsV2Result{
+		Name: page.Name, Prefix: page.Prefix, Delimiter: page.Delimiter, MaxKeys: page.MaxKeys,
+		StartAfter: omitEmpty(input.StartAfter), ContinuationToken: omitEmpty(input.ContinuationToken),
+		IsTruncated: page.IsTruncated, Contents: page.Contents, CommonPrefixes: page.CommonPrefixes,
+		KeyCount: new(int32(len(page.Contents) + len(page.CommonPrefixes))),
+	}
+	if page.NextMarker != nil {
+		result.NextContinuationToken = new(base64.RawURLEncoding.EncodeToString([]byte(*page.NextMarker)))
+	}
+	if !aws.ToBool(input.FetchOwner) {
+		for index := range result.Contents {
+			result.Contents[index].Owner = nil
+		}
+	}
+	return result, err
+}
+
+// ListObjectVersions lists each object as its only version. Tools call it to empty a bucket.
+func (f *fileBackend) ListObjectVersions(
+	request context.Context, input *s3.ListObjectVersionsInput,
+) (s3response.ListVersionsResult, error) {
+	page, err := f.ListObjects(request, &s3.ListObjectsInput{
+		Bucket: input.Bucket, Prefix: input.Prefix, Delimiter: input.Delimiter, MaxKeys: input.MaxKeys,
+		Marker: input.KeyMarker,
+	})
+	result := s3response.ListVersionsResult{
+		Name: page.Name, Prefix: page.Prefix, Delimiter: page.Delimiter, MaxKeys: page.MaxKeys,
+		KeyMarker: input.KeyMarker, VersionIdMarker: input.VersionIdMarker, IsTruncated: page.IsTruncated,
+		CommonPrefixes: page.CommonPrefixes, NextKeyMarker: page.NextMarker,
+	}
+	if page.NextMarker != nil {
+		result.NextVersionIdMarker = new("null")
+	}
+	for _, object := range page.Contents {
+		result.Versions = append(result.Versions, s3response.ObjectVersion{
+			Key: object.Key, VersionId: new("null"), IsLatest: new(true), ETag: object.ETag, Size: object.Size,
+			LastModified: object.LastModified, Owner: object.Owner, StorageClass: types.ObjectVersionStorageClassStandard,
+		})
+	}
+	return result, err
+}

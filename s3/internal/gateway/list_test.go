@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+)
+
+// listKeys returns the keys and common prefixes of all pages.
+func (f *fixture) listKeys(prefix, delimiter string, pageSize int32) (keys []string) {
+	pages := s3.NewListObjectsV2Paginator(f.s3,
+		&s3.ListObjectsV2Input{Bucket: bucketName, Prefix: &prefix, Delimiter: &delimiter, MaxKeys: &pageSize})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(f.Context())
+		require.NoError(f, err)
+		start := len(keys)
+		for _, object := range page.Contents {
+			keys = append(keys, *object.Key)
+		}
+		require.True(f, slices.IsSorted(keys[start:]))
+		for _, commonPrefix := range page.CommonPrefixes {
+			keys = append(keys, *commonPrefix.Prefix)
+		}
+		slices.Sort(keys[start:])
+		require.LessOrEqual(f, len(keys)-start, int(pageSize))
+	}
+	return keys
+}
+
+func TestListingHasEachKeyOnceInByteOrder(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	keys := []string{"a.b", "a/", "a/b", "a/c.d/e", "a/c/d", "a/c0", "a0", "b-c/d-e", "b/c/d/e", "bb", "é"}
+	for _, key := range keys {
+		require.NoError(t, f.putObject(key, ""))
+	}
+	f.startUpload("a/unfinished", "data")
+	temporary, err := f.files.CreateTemporary(ctx, "a", 0o644)
+	f.requireSuccess(err, f.writeFile("a/\xff", ""), f.files.Symlink(ctx, "..", "a/cycle"),
+		f.files.Symlink(ctx, "absent", "a/dangling"))
+	defer temporary.Discard()
+
+	for _, prefix := range []string{"", "a", "a/", "a/c", "a/c/", "b", "b/c/", "absent/", "a0/", "/", stagingName + "/"} {
+		for _, delimiter := range []string{"", "/", "-", "c/d"} {
+			var expected []string
+			for _, key := range keys {
+				if rest, hasPrefix := strings.CutPrefix(key, prefix); hasPrefix {
+					if before, _, isFound := strings.Cut(rest, delimiter); isFound && delimiter != "" {
+						key = prefix + before + delimiter
+					}
+					expected = append(expected, key)
+				}
+			}
+			for _, pageSize := range []int32{1, 1000} {
+				require.Equal(t, slices.Compact(slices.Clone(expected)), f.listKeys(prefix, delimiter, pageSize),
+					fmt.Sprintf("prefix %q, delimiter %q, page size %d", prefix, delimiter, pageSize))
+			}
+		}
+	}
+}
