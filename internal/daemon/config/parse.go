@@ -57,9 +57,12 @@ func checkKeyCase(prefix string, table map[string]any) error {
 		if expected := strings.ToLower(key); key != expected {
 			return fmt.Errorf("unknown key %q, expected %q", prefix+key, prefix+expected)
 		}
-		section, _ := table[key].(map[string]any)
-		if err := checkKeyCase(prefix+key+".", section); err != nil {
-			return err
+		elements, _ := table[key].([]any)
+		for _, value := range append(elements, table[key]) {
+			section, _ := value.(map[string]any)
+			if err := checkKeyCase(prefix+key+".", section); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

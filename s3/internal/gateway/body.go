@@ -4,6 +4,7 @@ import (
 	"crypto/md5"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -52,18 +53,21 @@ func (r requestBody) copyTo(destination io.Writer) (record, error) {
 func copyAndHash(
 	destination io.Writer, source io.Reader, algorithm types.ChecksumAlgorithm,
 ) (result record, count int64, err error) {
-	hashType := utils.HashTypeNone
+	md5Hash := md5.New()
+	writers := []io.Writer{md5Hash, destination}
+	var checksumHash hash.Hash
 	if algorithm != "" {
 		result.Checksum = checksum{Algorithm: algorithm, Type: types.ChecksumTypeFullObject}
-		hashType = result.Checksum.getHashType()
+		if checksumHash, err = utils.NewHash(result.Checksum.getHashType()); err != nil {
+			return record{}, 0, s3err.GetAPIError(s3err.ErrInvalidChecksumAlgorithm)
+		}
+		writers = append(writers, checksumHash)
 	}
-	checksumHash, err := utils.NewHash(hashType)
-	if err != nil {
-		return record{}, 0, s3err.GetAPIError(s3err.ErrInvalidChecksumAlgorithm)
-	}
-	md5Hash, buffer := md5.New(), bufpool.Get(transferBufferBytes)
+	buffer := bufpool.Get(transferBufferBytes)
 	defer bufpool.Put(buffer)
-	count, err = io.CopyBuffer(io.MultiWriter(md5Hash, checksumHash, destination), source, buffer)
-	result.ETag, result.Checksum.Value = fmt.Sprintf(`"%x"`, md5Hash.Sum(nil)), utils.Base64SumString(checksumHash.Sum(nil))
+	count, err = io.CopyBuffer(io.MultiWriter(writers...), source, buffer)
+	if result.ETag = fmt.Sprintf(`"%x"`, md5Hash.Sum(nil)); checksumHash != nil {
+		result.Checksum.Value = utils.Base64SumString(checksumHash.Sum(nil))
+	}
 	return result, count, err
 }
