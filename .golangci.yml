@@ -54,11 +54,11 @@ linters:
           deny:
             - { pkg: github.com/vulcan-fs/vulcan/internal/storage, desc: use RPC }
         client:
-          files: [$all, "!$test", "!${base-path}/cmd/**", "!${base-path}/client/**", "!**/internal/{daemon,fsclient,tools,testing}/**"]
+          files: [$all, "!$test", "!${base-path}/{cmd,s3/cmd}/**", "!${base-path}/client/**", "!**/internal/{daemon,fsclient,tools,testing}/**"]
           deny:
             - { pkg: github.com/vulcan-fs/vulcan/internal/fsclient, desc: a higher layer }
         api-and-processes:
-          files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{daemon,tools,testing}/**"]
+          files: [$all, "!$test", "!${base-path}/{cmd,s3}/**", "!**/internal/{daemon,tools,testing}/**"]
           deny:
             - { pkg: github.com/vulcan-fs/vulcan/client, desc: a higher layer }
             - { pkg: github.com/vulcan-fs/vulcan/internal/daemon$, desc: a higher layer }

@@ -6,18 +6,23 @@ GOLANGCI_LINT := $(TOOLS)/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 PYTHON_SOURCES := $(shell grep -rl '^\#!.*python' scripts) $(shell find test -name '*.py')
 SHELL_SCRIPTS := .ci/run packaging/build-packages packaging/mount.vulcan $(filter-out $(PYTHON_SOURCES),$(shell find scripts -type f))
 
-.PHONY: build install test test-dependencies test-unit test-simulation test-cluster test-kernels test-kernels-all lint deb rpm proto
+.PHONY: build build-s3 test-s3 lint-s3 install test test-dependencies test-unit test-simulation test-cluster test-kernels test-kernels-all lint deb rpm proto
 
 # Without cgo the binary is static, so it runs whatever C library a system has.
 build:
 	CGO_ENABLED=0 go build -o bin/vulcan ./cmd/vulcan
 
+# The S3 gateway is a module of its own.
+build-s3:
+	CGO_ENABLED=0 go build -C s3 -o ../bin/vulcan-s3 ./cmd/vulcan-s3
+
 install:
 	CGO_ENABLED=0 go install ./cmd/vulcan
+	CGO_ENABLED=0 go install -C s3 ./cmd/vulcan-s3
 
 # Needs root, which the tests use to mount, switch users and create network namespaces.
 test: test-dependencies
-	$(MAKE) test-unit test-simulation test-cluster test-kernels
+	$(MAKE) test-unit test-simulation test-cluster test-s3 test-kernels
 
 test-dependencies:
 	scripts/install-test-dependencies
@@ -32,6 +37,10 @@ test-simulation:
 test-cluster:
 	scripts/run-cluster-tests
 
+test-s3:
+	go test -C s3 -race -count 1 -timeout 30m ./internal/...
+	go test -C s3 -count 1 -timeout 30m ./test
+
 # Emulation takes about a minute per test, so this runs those whose results depend most on the kernel.
 test-kernels:
 	TEST_LIST=test/kernel-tests.txt $(MAKE) test-kernels-all
@@ -39,7 +48,11 @@ test-kernels:
 test-kernels-all:
 	GUEST_KERNEL="6.1 6.12" scripts/run-cluster-tests ./test/contract ./test/posix
 
-lint: $(GOLANGCI_LINT)
+lint-s3: $(GOLANGCI_LINT)
+	go vet -C s3 ./...
+	cd s3 && $(GOLANGCI_LINT) run --allow-parallel-runners ./...
+
+lint: $(GOLANGCI_LINT) $(if $(filter ./...,$(PACKAGES)),lint-s3)
 	go vet $(PACKAGES)
 	$(GOLANGCI_LINT) run --allow-parallel-runners $(PACKAGES)
 	shellcheck $(SHELL_SCRIPTS)
@@ -49,8 +62,9 @@ lint: $(GOLANGCI_LINT)
 $(GOLANGCI_LINT):
 	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-deb rpm: build
+deb rpm: build build-s3
 	packaging/build-packages bin/vulcan dist $@
+	packaging/build-packages bin/vulcan-s3 dist $@
 
 # Needs protoc (Debian: protobuf-compiler). Imports are relative to internal/rpc/proto.
 proto:

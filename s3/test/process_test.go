@@ -91,7 +91,10 @@ func TestKilledGatewayLeavesAWholeObjectOrNone(t *testing.T) {
 		time.Sleep(time.Millisecond << round) // The delays select different steps of the completion.
 		require.NoError(t, f.KillNodes([]localcluster.Node{f.gateway}))
 		completionErr := <-result
-		if _, err := os.Stat(filepath.Join(f.bucketPath, key)); completionErr == nil || !errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(
+			filepath.Join(f.bucketPath, key),
+		); completionErr == nil ||
+			!errors.Is(err, fs.ErrNotExist) {
 			f.requireFile(key, contents)
 		}
 		f.StartStoppedNodes()
@@ -127,7 +130,11 @@ func TestSignalReloadsKeysUnlessTheyAreInvalid(t *testing.T) {
 	reload(7, "reloaded")
 	require.ErrorContains(t, checkAccess(f.s3), "InvalidAccessKeyId")
 	require.NoError(t, checkAccess(added))
-	require.Contains(t, testcluster.ScrapeMetrics(t, f.gateway), `vulcan_s3_requests_total{method="GET",status="403"} 2`)
+	require.Contains(
+		t,
+		testcluster.ScrapeMetrics(t, f.gateway),
+		`vulcan_s3_requests_total{method="GET",status="403"} 2`,
+	)
 }
 
 func TestPackagesHaveTheGatewayAndItsUnit(t *testing.T) {

@@ -65,10 +65,15 @@ func runGateway(ctx context.Context, configPath string, settings *config.S3Setti
 	signal.Ignore(syscall.SIGPIPE) // A closed log pipe must not end the gateway.
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
-	logger := slog.New(loglimit.NewHandler(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: clusterFile.LogLevel})))
+	logger := slog.New(
+		loglimit.NewHandler(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: clusterFile.LogLevel})),
+	)
 	slog.SetDefault(logger)
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
 	if err := serveMetrics(clusterFile.MetricsAddress, registry); err != nil {
 		return fmt.Errorf("metrics_address: %w", err)
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/tls"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
@@ -21,7 +20,10 @@ func TestOnlyKnownKeysAreServed(t *testing.T) {
 	f := newFixture(t)
 	f.requireSuccess(f.putObject("file", "data"), f.files.Chmod(t.Context(), ".", 0o777))
 	f.requireCode("InvalidAccessKeyId", f.actAs(config.S3Key{AccessKey: "root", SecretKey: "x"}).putObject("new", ""))
-	f.requireCode("SignatureDoesNotMatch", f.actAs(config.S3Key{AccessKey: "alice", SecretKey: "x"}).putObject("new", ""))
+	f.requireCode(
+		"SignatureDoesNotMatch",
+		f.actAs(config.S3Key{AccessKey: "alice", SecretKey: "x"}).putObject("new", ""),
+	)
 	for _, line := range []string{"GET /", "GET /runs", "GET /runs/file", "PUT /runs/new", "DELETE /runs/file"} {
 		method, path, _ := strings.Cut(line, " ")
 		require.Equal(t, http.StatusForbidden, f.sendUnsigned(method, f.endpoint+path), line)
@@ -48,7 +50,11 @@ func (f *fixture) sendUnsigned(method, url string) int {
 func TestFilePermissionsAuthorize(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	other := f.actAs(bob)
-	f.requireSuccess(f.putObject("public", "data"), f.putObject("private", "data"), f.files.Chmod(ctx, "private", 0o600))
+	f.requireSuccess(
+		f.putObject("public", "data"),
+		f.putObject("private", "data"),
+		f.files.Chmod(ctx, "private", 0o600),
+	)
 	other.requireObject("public", "data")
 	other.requireGetCode("AccessDenied", "private")
 	f.requireCode("AccessDenied", other.putObject("public", "changed"))
@@ -87,7 +93,10 @@ func TestObjectsInheritFromTheirDirectory(t *testing.T) {
 	}
 	require.NoError(t, f.files.SetXattr(ctx, "acl", posix.DefaultACLXattr, defaultACL))
 	for directory, expectedMode := range map[string]fs.FileMode{"plain": 0o640, "acl": 0o660} {
-		f.requireSuccess(f.putObject(directory+"/a/put", "data"), f.completeUpload(f.startUpload(directory+"/b/parts", "data")))
+		f.requireSuccess(
+			f.putObject(directory+"/a/put", "data"),
+			f.completeUpload(f.startUpload(directory+"/b/parts", "data")),
+		)
 		for _, key := range []string{directory + "/a/put", directory + "/b/parts"} {
 			info := f.statPath(key)
 			require.Equal(t, expectedMode, info.Mode(), key)
@@ -103,7 +112,10 @@ func TestNestedProjectCountsObjectsAndParts(t *testing.T) {
 	f.requireSuccess(f.putObject("project/sub/", ""), f.files.Symlink(ctx, "project/sub", "link"),
 		f.cluster.SetQuota(ctx, f.directory+"/project", client.QuotaAmount{Bytes: 1 << 20}))
 	for _, directory := range []string{"project/new/", "link/"} {
-		f.requireSuccess(f.putObject(directory+"put", "data"), f.completeUpload(f.startUpload(directory+"parts", "data")))
+		f.requireSuccess(
+			f.putObject(directory+"put", "data"),
+			f.completeUpload(f.startUpload(directory+"parts", "data")),
+		)
 		f.requireObject(directory+"parts", "data")
 	}
 	large := newRandomText(2 << 20)
@@ -117,17 +129,25 @@ func TestNestedProjectCountsObjectsAndParts(t *testing.T) {
 func TestNoKeyOrLinkLeavesTheBucket(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	outside := f.directory + "/../outside"
-	f.requireSuccess(f.cluster.Mkdir(ctx, outside, 0o777), f.cluster.WriteFile(ctx, outside+"/file", []byte("x"), 0o666),
-		f.files.Symlink(ctx, "../outside", "relative"), f.files.Symlink(ctx, outside, "absolute"),
-		f.files.Symlink(ctx, "../outside/file", "to-file"), f.putObject("sub/file", "inside"),
-		f.files.Symlink(ctx, "../sub/file", "sub/link"))
+	f.requireSuccess(
+		f.cluster.Mkdir(ctx, outside, 0o777),
+		f.cluster.WriteFile(ctx, outside+"/file", []byte("x"), 0o666),
+		f.files.Symlink(ctx, "../outside", "relative"),
+		f.files.Symlink(ctx, outside, "absolute"),
+		f.files.Symlink(ctx, "../outside/file", "to-file"),
+		f.putObject("sub/file", "inside"),
+		f.files.Symlink(ctx, "../sub/file", "sub/link"),
+	)
 	f.requireObject("sub/link", "inside")
 	f.requireGetCode("AccessDenied", "to-file")
 	for _, key := range []string{"relative/file", "absolute/file"} {
 		f.requireGetCode("AccessDenied", key)
 		f.requireCode("AccessDenied", f.putObject(key, "changed"))
 		f.requireCode("AccessDenied", f.deleteObject(key))
-		_, err := f.s3.CopyObject(ctx, &s3.CopyObjectInput{Bucket: bucketName, Key: new("copy"), CopySource: new("runs/" + key)})
+		_, err := f.s3.CopyObject(
+			ctx,
+			&s3.CopyObjectInput{Bucket: bucketName, Key: new("copy"), CopySource: new("runs/" + key)},
+		)
 		f.requireCode("AccessDenied", err)
 	}
 	for _, key := range []string{
@@ -174,7 +194,10 @@ func TestUnsupportedFeaturesAreRefused(t *testing.T) {
 		_, err := f.s3.PutObject(ctx, &input)
 		f.requireCode("NotImplemented", err)
 	}
-	_, err := f.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucketName, Key: new("file"), IfMatch: new(`"etag"`)})
+	_, err := f.s3.DeleteObject(
+		ctx,
+		&s3.DeleteObjectInput{Bucket: bucketName, Key: new("file"), IfMatch: new(`"etag"`)},
+	)
 	f.requireCode("NotImplemented", err)
 	_, err = f.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucketName, Key: new("file"), VersionId: new("1")})
 	require.Error(t, err)
@@ -191,7 +214,7 @@ func TestTLSCarriesChunkedBodies(t *testing.T) {
 	issuer := httptest.NewTLSServer(nil)
 	defer issuer.Close()
 	settings := f.newSettings()
-	settings.Certificate = new(tls.Certificate(issuer.TLS.Certificates[0]))
+	settings.Certificate = &issuer.TLS.Certificates[0]
 	require.ErrorContains(t, f.server.Reload(settings), "needs a restart")
 	f = f.addGateway(settings)
 	f.s3 = s3.New(f.s3.Options(), func(options *s3.Options) {

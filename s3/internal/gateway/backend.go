@@ -119,7 +119,10 @@ func (f *fileBackend) ListBuckets(
 	return result, nil
 }
 
-func (f *fileBackend) HeadBucket(request context.Context, input *s3.HeadBucketInput) (_ *s3.HeadBucketOutput, err error) {
+func (f *fileBackend) HeadBucket(
+	request context.Context,
+	input *s3.HeadBucketInput,
+) (_ *s3.HeadBucketOutput, err error) {
 	defer convertError(&err)
 	_, err = f.statBucket(request, *input.Bucket)
 	return &s3.HeadBucketOutput{}, err

@@ -116,7 +116,10 @@ func (f *fixture) requireSuccess(failures ...error) {
 }
 
 func (f *fixture) putObject(key, contents string) error {
-	_, err := f.s3.PutObject(f.Context(), &s3.PutObjectInput{Bucket: bucketName, Key: &key, Body: strings.NewReader(contents)})
+	_, err := f.s3.PutObject(
+		f.Context(),
+		&s3.PutObjectInput{Bucket: bucketName, Key: &key, Body: strings.NewReader(contents)},
+	)
 	return err
 }
 
@@ -183,7 +186,10 @@ type testUpload struct {
 
 func (f *fixture) startUpload(key string, parts ...string) testUpload {
 	f.Helper()
-	created, err := f.s3.CreateMultipartUpload(f.Context(), &s3.CreateMultipartUploadInput{Bucket: bucketName, Key: &key})
+	created, err := f.s3.CreateMultipartUpload(
+		f.Context(),
+		&s3.CreateMultipartUploadInput{Bucket: bucketName, Key: &key},
+	)
 	require.NoError(f, err)
 	u := testUpload{key: &key, id: created.UploadId}
 	for index, contents := range parts {
@@ -206,7 +212,10 @@ func (f *fixture) uploadPart(u testUpload, number int32, contents string) (types
 
 func (u testUpload) describeCompletion() *s3.CompleteMultipartUploadInput {
 	return &s3.CompleteMultipartUploadInput{
-		Bucket: bucketName, Key: u.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts},
+		Bucket:          bucketName,
+		Key:             u.key,
+		UploadId:        u.id,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts},
 	}
 }
 

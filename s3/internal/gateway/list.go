@@ -226,8 +226,14 @@ func (f *fileBackend) ListObjectVersions(
 	}
 	for _, object := range page.Contents {
 		result.Versions = append(result.Versions, s3response.ObjectVersion{
-			Key: object.Key, VersionId: new("null"), IsLatest: new(true), ETag: object.ETag, Size: object.Size,
-			LastModified: object.LastModified, Owner: object.Owner, StorageClass: types.ObjectVersionStorageClassStandard,
+			Key:          object.Key,
+			VersionId:    new("null"),
+			IsLatest:     new(true),
+			ETag:         object.ETag,
+			Size:         object.Size,
+			LastModified: object.LastModified,
+			Owner:        object.Owner,
+			StorageClass: types.ObjectVersionStorageClassStandard,
 		})
 	}
 	return result, err

@@ -53,7 +53,10 @@ func (f *fileBackend) CreateMultipartUpload(
 	return s3response.InitiateMultipartUploadResult{Bucket: b.name, Key: string(key), UploadId: u.id}, nil
 }
 
-func (f *fileBackend) UploadPart(request context.Context, input *s3.UploadPartInput) (_ *s3.UploadPartOutput, err error) {
+func (f *fileBackend) UploadPart(
+	request context.Context,
+	input *s3.UploadPartInput,
+) (_ *s3.UploadPartOutput, err error) {
 	defer convertError(&err)
 	u, err := f.openUpload(request, input.Bucket, input.Key, aws.ToString(input.UploadId))
 	if err != nil {
@@ -188,9 +191,16 @@ func (b *bucket) listOpenUploads() ([]s3response.Upload, error) {
 		created, err := parseUploadID(u.id)
 		owner := strconv.FormatUint(uint64(b.user.UID), 10)
 		uploads[index] = s3response.Upload{
-			Key: string(u.description.Key), UploadID: u.id, Initiated: created, StorageClass: types.StorageClassStandard,
-			Owner: s3response.Owner{ID: owner}, Initiator: s3response.Initiator{ID: owner},
-			ChecksumAlgorithm: u.description.Checksum.Algorithm, ChecksumType: u.description.Checksum.Type,
+			Key: string(
+				u.description.Key,
+			),
+			UploadID:          u.id,
+			Initiated:         created,
+			StorageClass:      types.StorageClassStandard,
+			Owner:             s3response.Owner{ID: owner},
+			Initiator:         s3response.Initiator{ID: owner},
+			ChecksumAlgorithm: u.description.Checksum.Algorithm,
+			ChecksumType:      u.description.Checksum.Type,
 		}
 		return err
 	})

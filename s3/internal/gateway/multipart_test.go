@@ -80,7 +80,10 @@ func TestPartsAreCopiedFromRanges(t *testing.T) {
 			CopySource: new("runs/source"), CopySourceRange: &byteRange,
 		})
 		require.NoError(t, err)
-		u.parts = append(u.parts, types.CompletedPart{PartNumber: new(int32(index + 1)), ETag: part.CopyPartResult.ETag})
+		u.parts = append(
+			u.parts,
+			types.CompletedPart{PartNumber: new(int32(index + 1)), ETag: part.CopyPartResult.ETag},
+		)
 	}
 	require.NoError(t, f.completeUpload(u))
 	f.requireObject("copy", contents[7:]+contents[:7])
@@ -119,7 +122,10 @@ func TestMultipartChecksumsAreVerified(t *testing.T) {
 		input.ChecksumCRC32 = &expected
 		_, err = f.s3.CompleteMultipartUpload(ctx, input)
 		require.NoError(t, err)
-		head, err := f.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: bucketName, Key: u.key, ChecksumMode: types.ChecksumModeEnabled})
+		head, err := f.s3.HeadObject(
+			ctx,
+			&s3.HeadObjectInput{Bucket: bucketName, Key: u.key, ChecksumMode: types.ChecksumModeEnabled},
+		)
 		require.NoError(t, err)
 		require.Equal(t, &expected, head.ChecksumCRC32)
 	}

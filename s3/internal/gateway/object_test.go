@@ -39,7 +39,10 @@ func TestObjectsAreFiles(t *testing.T) {
 		Bucket: bucketName, Key: new("copy"), CopySource: new("runs/" + url.QueryEscape("a/b c+ü")),
 	})
 	require.NoError(t, err)
-	part, err := f.s3.GetObject(ctx, &s3.GetObjectInput{Bucket: bucketName, Key: new("copy"), Range: new("bytes=4194300-4194309")})
+	part, err := f.s3.GetObject(
+		ctx,
+		&s3.GetObjectInput{Bucket: bucketName, Key: new("copy"), Range: new("bytes=4194300-4194309")},
+	)
 	require.NoError(t, err)
 	data, err := io.ReadAll(part.Body)
 	require.NoError(t, err)
@@ -131,7 +134,8 @@ func TestInterruptedPutChangesNothing(t *testing.T) {
 	require.NoError(t, f.putObject("file", "previous"))
 	data := strings.Repeat("x", 100000)
 	for _, key := range []string{"file", "new/file"} {
-		signed, err := s3.NewPresignClient(f.s3).PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: bucketName, Key: &key})
+		signed, err := s3.NewPresignClient(f.s3).
+			PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: bucketName, Key: &key})
 		require.NoError(t, err)
 		target, err := url.Parse(signed.URL)
 		require.NoError(t, err)
@@ -143,7 +147,13 @@ func TestInterruptedPutChangesNothing(t *testing.T) {
 		} {
 			connection, err := net.Dial("tcp", target.Host)
 			require.NoError(t, err)
-			_, err = fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: %s\r\n%s", target.RequestURI(), target.Host, rest)
+			_, err = fmt.Fprintf(
+				connection,
+				"PUT %s HTTP/1.1\r\nHost: %s\r\n%s",
+				target.RequestURI(),
+				target.Host,
+				rest,
+			)
 			f.requireSuccess(err, connection.(*net.TCPConn).CloseWrite())
 			response, _ := io.ReadAll(connection)
 			connection.Close()

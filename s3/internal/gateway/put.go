@@ -48,7 +48,10 @@ func (b *bucket) saveObject(key objectKey, mayReplace bool, fill fillFunc) (r re
 
 func (b *bucket) saveDirectoryObject(key objectKey, mayReplace bool, r record) error {
 	if !mayReplace {
-		return describeError(s3err.ErrNotImplemented, "If-None-Match is not supported for a key that ends with a slash.")
+		return describeError(
+			s3err.ErrNotImplemented,
+			"If-None-Match is not supported for a key that ends with a slash.",
+		)
 	}
 	return b.putDirectory(key, r)
 }
@@ -70,7 +73,8 @@ func (f *fileBackend) PutObject(
 		return output, err
 	}
 	// The fields of a POST form do not pass through refuseUnsupportedHeaders.
-	if omitEmpty(input.Tagging) != nil || omitEmpty(input.WebsiteRedirectLocation) != nil || input.SSECustomerKey != nil {
+	if omitEmpty(input.Tagging) != nil || omitEmpty(input.WebsiteRedirectLocation) != nil ||
+		input.SSECustomerKey != nil {
 		return output, s3err.GetAPIError(s3err.ErrNotImplemented)
 	}
 	readBody := func(destination io.Writer) (record, error) {
@@ -160,7 +164,13 @@ func (f *fileBackend) CopyObject(
 	switch {
 	case !key.isDirectory():
 		r, info, err = b.saveObject(key, mayReplace, func(file *client.File) (record, error) {
-			r, err := copyRange(file, source, 0, source.info.Size(), findChecksum(&input, input.ChecksumAlgorithm).Algorithm)
+			r, err := copyRange(
+				file,
+				source,
+				0,
+				source.info.Size(),
+				findChecksum(&input, input.ChecksumAlgorithm).Algorithm,
+			)
 			r.Headers = stored
 			return r, err
 		})

@@ -52,7 +52,11 @@ func (b *bucket) openStaging(top string) (*client.Client, error) {
 // createUserDirectory is the only change that a request makes as root.
 func (b *bucket) createUserDirectory(top string) error {
 	directory := b.getUserDirectory(top)
-	if info, err := b.files.Lstat(b.ctx, directory); err == nil && info.IsDir() && getAttributes(info).UID == b.user.UID {
+	if info, err := b.files.Lstat(
+		b.ctx,
+		directory,
+	); err == nil && info.IsDir() &&
+		getAttributes(info).UID == b.user.UID {
 		return nil
 	}
 	err := b.files.WithUser(client.User{}).Mkdir(b.ctx, path.Dir(directory), stagingMode)
