@@ -91,10 +91,8 @@ func TestKilledGatewayLeavesAWholeObjectOrNone(t *testing.T) {
 		time.Sleep(time.Millisecond << round) // The delays select different steps of the completion.
 		require.NoError(t, f.KillNodes([]localcluster.Node{f.gateway}))
 		completionErr := <-result
-		if _, err := os.Stat(
-			filepath.Join(f.bucketPath, key),
-		); completionErr == nil ||
-			!errors.Is(err, fs.ErrNotExist) {
+		_, statErr := os.Stat(filepath.Join(f.bucketPath, key))
+		if completionErr == nil || !errors.Is(statErr, fs.ErrNotExist) {
 			f.requireFile(key, contents)
 		}
 		f.StartStoppedNodes()

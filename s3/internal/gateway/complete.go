@@ -152,13 +152,8 @@ func (c *completion) joinParts() (record, error) {
 		return record{}, err
 	}
 	name := objectPrefix + rand.Text()
-	return record{
-			ETag:       r.ETag,
-			Checksum:   r.Checksum,
-			ObjectName: name,
-		}, c.convertAbsence(
-			file.Publish(c.getPath(name), false),
-		)
+	err = file.Publish(c.getPath(name), false)
+	return record{ETag: r.ETag, Checksum: r.Checksum, ObjectName: name}, c.convertAbsence(err)
 }
 
 // appendPart checks the ETag on the handle that it copies, because a request can replace the part meanwhile.
@@ -220,12 +215,8 @@ func (c *completion) combineChecksums(parts []*openedFile) (result checksum, err
 func combineCRCs(parts []*openedFile) (value string, err error) {
 	value = parts[0].Checksum.Value
 	for _, part := range parts[1:] {
-		if value, err = utils.AddCRCChecksum(
-			part.Checksum.Algorithm,
-			value,
-			part.Checksum.Value,
-			part.info.Size(),
-		); err != nil {
+		value, err = utils.AddCRCChecksum(part.Checksum.Algorithm, value, part.Checksum.Value, part.info.Size())
+		if err != nil {
 			break
 		}
 	}

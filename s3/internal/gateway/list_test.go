@@ -43,7 +43,8 @@ func TestListingHasEachKeyOnceInByteOrder(t *testing.T) {
 		f.files.Symlink(ctx, "absent", "a/dangling"))
 	defer temporary.Discard()
 
-	for _, prefix := range []string{"", "a", "a/", "a/c", "a/c/", "b", "b/c/", "absent/", "a0/", "/", stagingName + "/"} {
+	prefixes := []string{"", "a", "a/", "a/c", "a/c/", "b", "b/c/", "absent/", "a0/", "/", stagingName + "/"}
+	for _, prefix := range prefixes {
 		for _, delimiter := range []string{"", "/", "-", "c/d"} {
 			var expected []string
 			for _, key := range keys {

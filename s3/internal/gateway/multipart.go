@@ -191,9 +191,7 @@ func (b *bucket) listOpenUploads() ([]s3response.Upload, error) {
 		created, err := parseUploadID(u.id)
 		owner := strconv.FormatUint(uint64(b.user.UID), 10)
 		uploads[index] = s3response.Upload{
-			Key: string(
-				u.description.Key,
-			),
+			Key:               string(u.description.Key),
 			UploadID:          u.id,
 			Initiated:         created,
 			StorageClass:      types.StorageClassStandard,

@@ -91,11 +91,14 @@ func TestPartsAreCopiedFromRanges(t *testing.T) {
 
 func TestMultipartChecksumsAreVerified(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	computeCRC := func(data string) []byte { return binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(data))) }
+	computeCRC := func(data string) []byte {
+		return binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(data)))
+	}
 	encode, parts := base64.StdEncoding.EncodeToString, []string{newRandomText(minPartBytes), "last"}
+	partCRCs := string(computeCRC(parts[0])) + string(computeCRC(parts[1]))
 	for checksumType, expected := range map[types.ChecksumType]string{
 		types.ChecksumTypeFullObject: encode(computeCRC(parts[0] + parts[1])),
-		types.ChecksumTypeComposite:  encode(computeCRC(string(append(computeCRC(parts[0]), computeCRC(parts[1])...)))) + "-2",
+		types.ChecksumTypeComposite:  encode(computeCRC(partCRCs)) + "-2",
 	} {
 		created, err := f.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
 			Bucket: bucketName, Key: new(string(checksumType)),
@@ -230,7 +233,9 @@ func TestUploadsExpireAfterAWeek(t *testing.T) {
 	abandoned := []testUpload{f.startUpload("file", "data"), f.startUpload("project/file", "data")}
 	completed := f.startUpload("project/completed", "data")
 	require.NoError(t, f.completeUpload(completed))
-	expireAfter := func(delay time.Duration) { require.NoError(t, f.server.backend.expireUploads(time.Now().Add(delay))) }
+	expireAfter := func(delay time.Duration) {
+		require.NoError(t, f.server.backend.expireUploads(time.Now().Add(delay)))
+	}
 
 	expireAfter(resultLifetime - time.Hour)
 	require.NoError(t, f.completeUpload(completed))

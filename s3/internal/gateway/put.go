@@ -164,13 +164,8 @@ func (f *fileBackend) CopyObject(
 	switch {
 	case !key.isDirectory():
 		r, info, err = b.saveObject(key, mayReplace, func(file *client.File) (record, error) {
-			r, err := copyRange(
-				file,
-				source,
-				0,
-				source.info.Size(),
-				findChecksum(&input, input.ChecksumAlgorithm).Algorithm,
-			)
+			algorithm := findChecksum(&input, input.ChecksumAlgorithm).Algorithm
+			r, err := copyRange(file, source, 0, source.info.Size(), algorithm)
 			r.Headers = stored
 			return r, err
 		})

@@ -56,7 +56,8 @@ func New(cluster *client.Client, settings *config.S3Settings, registerer prometh
 // Reload replaces the keys, the buckets and the certificate.
 func (s *Server) Reload(settings *config.S3Settings) error {
 	if current := s.backend.settings.Load(); settings.ListenAddress != current.ListenAddress ||
-		settings.ClusterConfig != current.ClusterConfig || (settings.Certificate == nil) != (current.Certificate == nil) {
+		settings.ClusterConfig != current.ClusterConfig ||
+		(settings.Certificate == nil) != (current.Certificate == nil) {
 		return errors.New("a change of listen_address, of cluster_config or between HTTP and TLS needs a restart")
 	}
 	s.backend.settings.Store(settings)

@@ -52,14 +52,11 @@ func (b *bucket) openStaging(top string) (*client.Client, error) {
 // createUserDirectory is the only change that a request makes as root.
 func (b *bucket) createUserDirectory(top string) error {
 	directory := b.getUserDirectory(top)
-	if info, err := b.files.Lstat(
-		b.ctx,
-		directory,
-	); err == nil && info.IsDir() &&
-		getAttributes(info).UID == b.user.UID {
+	info, err := b.files.Lstat(b.ctx, directory)
+	if err == nil && info.IsDir() && getAttributes(info).UID == b.user.UID {
 		return nil
 	}
-	err := b.files.WithUser(client.User{}).Mkdir(b.ctx, path.Dir(directory), stagingMode)
+	err = b.files.WithUser(client.User{}).Mkdir(b.ctx, path.Dir(directory), stagingMode)
 	if err != nil && !errors.Is(err, syscall.EEXIST) {
 		return err
 	}
