@@ -162,7 +162,7 @@ func (w *workingCopy) removeAbandonedAppends(ctx context.Context) error {
 	}
 	w.dropUnusedDeadlinesLocked()
 	w.recordNewBaseLocked(base)
-	w.footprint = new(footprint)
+	w.writeSet = new(writeSet)
 	w.recordWrite(w.status.Base.Size, w.status.Size-w.status.Base.Size)
 	return nil
 }

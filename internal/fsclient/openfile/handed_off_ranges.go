@@ -13,7 +13,7 @@ import (
 
 // handedOffRanges holds the fields of a working copy for that rule. File.mu guards it.
 type handedOffRanges struct {
-	// ranges were removed from the copy's footprint. isContested is set if they must return to it.
+	// ranges were removed from the copy's write set. isContested is set if they must return to it.
 	ranges      filedata.RangeSet
 	isContested bool
 	// ancestors are the copies whose writers have started the opener of this one since their opens.
@@ -29,10 +29,10 @@ func (f *File) findAncestorCopies(thread procfs.ThreadID) (copies []*workingCopy
 	return copies
 }
 
-// handOffRanges removes the written ranges from the footprint of w. The caller holds w.mu.
+// handOffRanges removes the written ranges from the write set of w. The caller holds w.mu.
 func (w *workingCopy) handOffRanges() {
-	written := w.footprint.getWrittenRanges()
-	w.footprint, w.rangeOwners.footprints = w.footprint.cloneWithoutRanges(), nil
+	written := w.writeSet.getWrittenRanges()
+	w.writeSet, w.rangeOwners.writeSets = w.writeSet.cloneWithoutRanges(), nil
 	w.file.mu.Lock()
 	defer w.file.mu.Unlock()
 	w.handOff.ranges = filedata.UniteRanges(w.handOff.ranges, written)
@@ -49,7 +49,7 @@ func (w *workingCopy) contestHandedOffRangesLocked(written filedata.RangeSet) {
 
 // restoreContestedRangesLocked undoes handOffRanges if the ranges are contested. The caller holds w.mu.
 func (w *workingCopy) restoreContestedRangesLocked() {
-	if p := w.footprint; w.handOff.isContested {
+	if p := w.writeSet; w.handOff.isContested {
 		p.written = limitEntries(p, filedata.UniteRanges(p.getWrittenRanges(), w.handOff.ranges))
 		w.handOff.ranges, w.handOff.isContested = nil, false
 	}

@@ -38,7 +38,7 @@ func (w *workingCopy) checkDroppedResize(baseID uint64) error {
 }
 
 func (w *workingCopy) dropsResizeLocked(baseID uint64) bool {
-	f, truncations := w.file, w.footprint.truncations
+	f, truncations := w.file, w.writeSet.truncations
 	resize, newest := f.order.lastResize, toVersion(f.newest)
 	isLater := func(truncation sequencedOffset) bool { return truncation.sequence > resize.sequence }
 	isSuperseded := resize.id != newest.ID && (resize.isEmpty || f.newest.Version.GetLastRewrite() > resize.id)
@@ -48,13 +48,13 @@ func (w *workingCopy) dropsResizeLocked(baseID uint64) bool {
 	if w.status.Base.ID == newest.ID {
 		return w.edits.hasWrite && w.status.Size < newest.Size
 	}
-	baseSize, written := w.status.Base.Size, w.footprint.getWrittenRanges()
+	baseSize, written := w.status.Base.Size, w.writeSet.getWrittenRanges()
 	if len(truncations) > 0 && truncations[0].offset == 0 ||
 		baseSize > 0 && len(written) > 0 && written[0].Start == 0 && written[0].End >= baseSize {
 		return !resize.isEmpty // Both are rewrites then, of which the last save wins.
 	}
 	// After another client's save, the shard merges or refuses the changes of all writers but rewriters.
-	_, decision := f.saves.findForeignRanges(new(footprint), baseID, newest.ID)
+	_, decision := f.saves.findForeignRanges(new(writeSet), baseID, newest.ID)
 	return decision != replaceMissedSaves
 }
 

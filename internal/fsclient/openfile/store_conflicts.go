@@ -42,10 +42,10 @@ func (w *workingCopy) checkStoreConflictLocked() error {
 	if f.storeSaves.mappedID <= base.ID && (!w.isMappedLocked() || f.savedID <= base.ID) {
 		return nil
 	}
-	truncations := w.footprint.truncations
+	truncations := w.writeSet.truncations
 	// One store marks all of a small file as written, so it is no rewrite beside an open that could have shared it.
 	isRewrite := len(truncations) > 0 && truncations[0].offset == 0 ||
-		base.Size > 0 && w.footprint.getWrittenRanges().Contains(0, min(base.Size, w.status.Size)) &&
+		base.Size > 0 && w.writeSet.getWrittenRanges().Contains(0, min(base.Size, w.status.Size)) &&
 			(!w.hasStores || f.storeSaves.readWriteID <= base.ID)
 	if !isRewrite {
 		w.failure, w.preview = fmt.Errorf("the save would undo another open's save, and one of them has mapped the "+

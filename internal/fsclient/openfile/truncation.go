@@ -40,7 +40,7 @@ func (f *File) commitTruncation(
 		return 0, truncated, err
 	}
 	defer f.saveMu.unlock()
-	truncation, sequence := new(footprint), f.editSequence.Add(1)
+	truncation, sequence := new(writeSet), f.editSequence.Add(1)
 	truncation.addTruncation(size, sequence)
 	result, err := f.table.client.Meta.Truncate(ctx, caller, f.number, uint64(size))
 	if err != nil {
@@ -49,7 +49,7 @@ func (f *File) commitTruncation(
 		f.recordFailedSaveLocked(err, 0, truncation)
 		return 0, truncated, err
 	}
-	recordVersion := func(state metaclient.State, parentID uint64, changes *footprint) {
+	recordVersion := func(state metaclient.State, parentID uint64, changes *writeSet) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.observeLocked(state)
@@ -64,7 +64,7 @@ func (f *File) commitTruncation(
 		f.table.logger.Warn("a truncated file keeps its whole last block", "inode", f.number, "error", err)
 	} else if trimmed != nil {
 		state := metaclient.State{InodeState: trimmed.State, Epoch: trimmed.Version.Epoch}
-		recordVersion(state, trimmed.ParentID, new(footprint))
+		recordVersion(state, trimmed.ParentID, new(writeSet))
 		if trimmed.ParentID == truncated.Version.GetNumber() {
 			truncated = state
 		}
@@ -91,7 +91,7 @@ func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 		// The call changes no byte of w, but it removes what other writers have added.
 		newest := toVersion(f.GetState())
 		if err == nil && size == previous.Size && size < newest.Size && previous.Base.ID < newest.ID {
-			w.footprint.addTruncation(size, f.editSequence.Add(1))
+			w.writeSet.addTruncation(size, f.editSequence.Add(1))
 		}
 		return err
 	})
@@ -117,5 +117,5 @@ func (w *workingCopy) prepareResize(ctx context.Context, size int64) error {
 // writer on any client. The caller holds w.mu.
 func (w *workingCopy) hasOnlySizedNewFile() bool {
 	return w.file.table.cache != nil && w.writer.GetStatus().Base.ID == 0 &&
-		len(w.footprint.writeEnds)+len(w.footprint.truncations) == 0 && len(w.writer.ListChangedRanges()) == 0
+		len(w.writeSet.writeEnds)+len(w.writeSet.truncations) == 0 && len(w.writer.ListChangedRanges()) == 0
 }

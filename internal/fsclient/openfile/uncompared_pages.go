@@ -93,7 +93,7 @@ func (w *workingCopy) comparePages(ctx context.Context) error {
 	}
 	for _, next := range stores {
 		w.recordRangeOwner(next.Start, next.End)
-		w.footprint.addWrite(next.Start, next.End, w.file.editSequence.Load())
+		w.writeSet.addWrite(next.Start, next.End, w.file.editSequence.Load())
 	}
 	w.writer.DropWritesOutside(filedata.UniteRanges(stores, u.ranges.ListGaps(0, math.MaxInt64)))
 	u.resetState()

@@ -129,7 +129,7 @@ func (l *Leader) Propose(ctx context.Context, command *shardpb.Command) (*namesp
 		r.finish(false)
 		return nil, err
 	}
-	result, err := l.logCommand(ctx, l.settleModifyTime(r, command))
+	result, err := l.logCommand(ctx, l.resolveModifyTime(r, command))
 	r.finish(err != nil)
 	if err == nil && commit != nil {
 		err = l.announceSize(ctx, r.requester, result.Mutate.GetState())

@@ -183,10 +183,10 @@ func (t *table) toMonotonicTime(clusterTimeNs int64) time.Duration {
 	return t.runtime.ReadMonotonicClock() - time.Duration(t.runtime.Now()-clusterTimeNs)
 }
 
-// settleModifyTime returns command without its tentative mtime if another client may have read the file
+// resolveModifyTime returns command without its tentative mtime if another client may have read the file
 // since that time. Whatever that client built from the previous version would count as up to date forever.
 // It must follow all waits of the command, during which further reads can occur.
-func (l *Leader) settleModifyTime(r *revocation, command *shardpb.Command) *shardpb.Command {
+func (l *Leader) resolveModifyTime(r *revocation, command *shardpb.Command) *shardpb.Command {
 	mtimeNs := getCommit(command).GetChanges().GetMtimeNs()
 	if r.readerRecord == nil || mtimeNs == 0 {
 		return command

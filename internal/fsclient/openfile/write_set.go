@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// maxFootprintEntries bounds each list of a footprint.
-	maxFootprintEntries = 1 << 21
-	// minUnsortedRanges is how many writes a footprint collects, at least, before it sorts them.
+	// maxWriteSetEntries bounds each list of a write set.
+	maxWriteSetEntries = 1 << 21
+	// minUnsortedRanges is how many writes a write set collects, at least, before it sorts them.
 	minUnsortedRanges = 1024
 )
 
-// footprint is what one writer, or several, have changed since their opens.
-type footprint struct {
+// writeSet is what one writer, or several, have changed since their opens.
+type writeSet struct {
 	// written is never modified, so snapshots share it. unsorted has the later writes.
 	written  filedata.RangeSet
 	unsorted []filedata.Range
@@ -28,7 +28,7 @@ type footprint struct {
 	minSizes []sequencedOffset
 	// hasAppend is set for saves of O_APPEND writes.
 	hasAppend bool
-	// isIncomplete is set if entries beyond maxFootprintEntries were dropped.
+	// isIncomplete is set if entries beyond maxWriteSetEntries were dropped.
 	isIncomplete bool
 }
 
@@ -38,14 +38,14 @@ type sequencedOffset struct {
 	sequence uint64
 }
 
-// conflictsWith reports whether the two footprints are known to have changed the same byte. A truncation
+// conflictsWith reports whether the two write sets are known to have changed the same byte. A truncation
 // conflicts only with bytes that were written before it.
-func (p *footprint) conflictsWith(other *footprint) bool {
+func (p *writeSet) conflictsWith(other *writeSet) bool {
 	return p.getWrittenRanges().Overlaps(other.getWrittenRanges()) ||
 		p.truncatesWritesOf(other) || other.truncatesWritesOf(p)
 }
 
-func (p *footprint) truncatesWritesOf(other *footprint) bool {
+func (p *writeSet) truncatesWritesOf(other *writeSet) bool {
 	ends := other.writeEnds
 	return slices.ContainsFunc(p.truncations, func(truncation sequencedOffset) bool {
 		index := sort.Search(len(ends), func(index int) bool { return ends[index].offset > truncation.offset })
@@ -53,7 +53,7 @@ func (p *footprint) truncatesWritesOf(other *footprint) bool {
 	})
 }
 
-func (p *footprint) addWrite(start, end int64, sequence uint64) {
+func (p *writeSet) addWrite(start, end int64, sequence uint64) {
 	if start >= end {
 		return
 	}
@@ -69,12 +69,12 @@ func (p *footprint) addWrite(start, end int64, sequence uint64) {
 }
 
 // removeRange removes the bytes from start to end from the written ranges.
-func (p *footprint) removeRange(start, end int64) {
+func (p *writeSet) removeRange(start, end int64) {
 	written := p.getWrittenRanges()
 	p.written = filedata.UniteRanges(written.Clip(0, start), written.Clip(end, appendOffset))
 }
 
-func (p *footprint) addWriteEnd(end int64, sequence uint64) {
+func (p *writeSet) addWriteEnd(end int64, sequence uint64) {
 	switch last := len(p.writeEnds) - 1; {
 	case last >= 0 && p.writeEnds[last].offset >= end:
 	case last >= 0 && p.writeEnds[last].sequence == sequence:
@@ -84,16 +84,16 @@ func (p *footprint) addWriteEnd(end int64, sequence uint64) {
 	}
 }
 
-func (p *footprint) addTruncation(size int64, sequence uint64) {
+func (p *writeSet) addTruncation(size int64, sequence uint64) {
 	count := sort.Search(len(p.truncations), func(index int) bool { return p.truncations[index].offset >= size })
 	p.truncations = limitEntries(p, append(p.truncations[:count], sequencedOffset{size, sequence}))
 	p.hasUnsavedTruncation = true
 }
 
-func (p *footprint) addMinSize(size int64, sequence uint64) {
+func (p *writeSet) addMinSize(size int64, sequence uint64) {
 	count := sort.Search(len(p.minSizes), func(index int) bool { return p.minSizes[index].offset <= size })
 	p.minSizes = p.minSizes[:count]
-	if count == maxFootprintEntries || count > 0 && p.minSizes[count-1].sequence == sequence {
+	if count == maxWriteSetEntries || count > 0 && p.minSizes[count-1].sequence == sequence {
 		p.minSizes[count-1].sequence = sequence
 		return
 	}
@@ -101,7 +101,7 @@ func (p *footprint) addMinSize(size int64, sequence uint64) {
 }
 
 // getSizeAfter returns the size that results from another writer's truncation and the later edits of p.
-func (p *footprint) getSizeAfter(truncation sequencedOffset) int64 {
+func (p *writeSet) getSizeAfter(truncation sequencedOffset) int64 {
 	sizes := p.minSizes
 	index := sort.Search(len(sizes), func(index int) bool { return sizes[index].sequence >= truncation.sequence })
 	if index == len(sizes) {
@@ -111,13 +111,13 @@ func (p *footprint) getSizeAfter(truncation sequencedOffset) int64 {
 }
 
 // limitEntries returns the part of list that p keeps.
-func limitEntries[List ~[]Entry, Entry any](p *footprint, list List) List {
-	p.isIncomplete = p.isIncomplete || len(list) > maxFootprintEntries
-	return list[:min(len(list), maxFootprintEntries)]
+func limitEntries[List ~[]Entry, Entry any](p *writeSet, list List) List {
+	p.isIncomplete = p.isIncomplete || len(list) > maxWriteSetEntries
+	return list[:min(len(list), maxWriteSetEntries)]
 }
 
 // getWrittenRanges moves p.unsorted into p.written, and returns that.
-func (p *footprint) getWrittenRanges() filedata.RangeSet {
+func (p *writeSet) getWrittenRanges() filedata.RangeSet {
 	if len(p.unsorted) > 0 {
 		slices.SortFunc(p.unsorted, func(a, b filedata.Range) int { return cmp.Compare(a.Start, b.Start) })
 		p.written, p.unsorted = limitEntries(p, filedata.UniteRanges(p.written, p.unsorted)), nil
@@ -125,10 +125,10 @@ func (p *footprint) getWrittenRanges() filedata.RangeSet {
 	return p.written
 }
 
-// uniteFootprints returns a footprint that conflicts with whatever a or b does.
-func uniteFootprints(a, b *footprint) *footprint {
+// uniteWriteSets returns a write set that conflicts with whatever a or b does.
+func uniteWriteSets(a, b *writeSet) *writeSet {
 	written := filedata.UniteRanges(a.getWrittenRanges(), b.getWrittenRanges())
-	union := &footprint{hasAppend: a.hasAppend || b.hasAppend, isIncomplete: a.isIncomplete || b.isIncomplete}
+	union := &writeSet{hasAppend: a.hasAppend || b.hasAppend, isIncomplete: a.isIncomplete || b.isIncomplete}
 
 	union.written = limitEntries(union, written)
 	for _, end := range sortBySequence(a.writeEnds, b.writeEnds) {
@@ -146,7 +146,7 @@ func sortBySequence(lists ...[]sequencedOffset) []sequencedOffset {
 	return sorted
 }
 
-func (p *footprint) cloneWithoutRanges() *footprint {
+func (p *writeSet) cloneWithoutRanges() *writeSet {
 	cloned := *p
 	cloned.written, cloned.unsorted, cloned.minSizes = nil, nil, nil
 	cloned.writeEnds, cloned.truncations = slices.Clone(p.writeEnds), slices.Clone(p.truncations)
@@ -154,7 +154,7 @@ func (p *footprint) cloneWithoutRanges() *footprint {
 }
 
 // takeSnapshot returns a copy of p that later changes do not affect.
-func (p *footprint) takeSnapshot() *footprint {
+func (p *writeSet) takeSnapshot() *writeSet {
 	written := p.getWrittenRanges()
 	snapshot := p.cloneWithoutRanges()
 	snapshot.written = written
