@@ -107,6 +107,7 @@ without mounts or working directories then moved at most once a minute, which le
 
 - Its first rename in a minute moves it to its new path. A further one moves it to a hidden name, which needs no search and cannot wait for a restored name.
 - The mount knows a call's second walk (`restartedCalls`), and never gives it another `ESTALE` for such a directory. Without that, 1 of 138 opens failed beside 70 exchanges a second.
+  Ending that walk at `ENOENT` still gave `ESTALE` on Linux 6.1, because a failed revalidation repeats the LOOKUP. The thread's next identical call sends the same request, so it counts as the second walk.
 - If the new name gets another node first, the old one is displaced. A later mount through its descriptor used to be invisible at the new name. Each LOOKUP of
   that name now reads the caller's mount table, and moves the displaced node if it has mounts. That is impossible if the new node has mounts too, and is not done if it is a working directory.
 

@@ -64,7 +64,10 @@ func (fs *fileSystem) moveDisplacedDirectory(
 	if former, move := fs.findMoveDuringLookup(ctx, at); move != nil && former.parent == nil {
 		return fuse.EINTR, true
 	} else if move != nil {
-		return fs.replyAfterMove(ctx, header, former, move, move.startTime, out)
+		if status, isAnswered := fs.replyAfterMove(ctx, header, former, move, move.startTime, out); isAnswered {
+			return status, true
+		}
+		return fuse.ENOENT, true // state belongs to the wrong name. The kernel now looks up the caller's.
 	}
 	if readErr != nil && !errors.Is(readErr, syscall.ENOENT) {
 		return fuse.OK, false

@@ -56,7 +56,9 @@ func (fs *fileSystem) lookUpName(
 	if status, isAnswered := fs.moveDisplacedDirectory(ctx, header, at, read.state, err, out); isAnswered {
 		return status
 	}
-	if err != nil || read.state.Attributes.GetType() == syscall.S_IFREG {
+	// The kernel looks a name up again after a failed revalidation, so the walk continues at a renamed directory.
+	if (err != nil || read.state.Attributes.GetType() == syscall.S_IFREG) && fs.moves.findMove(at) == nil &&
+		fs.directoryNodes.get(at) == nil {
 		fs.moves.finishWalk(ctx.thread)
 	}
 	switch {
