@@ -5,8 +5,8 @@ A cluster that followed the deployment guide kept its 12 or 16 shards for ever, 
 | Option | Assessment |
 | --- | --- |
 | Start with enough shards | Built first, as `init --planned-files`. It does not help a cluster that exists |
-| **Divide the shards during a restore** | Built. It is a function of the backup's records, and changes no protocol. The file system is down for a backup and a restore |
-| Split a shard online | Not built. It would reuse `namespace.Divider` |
+| Divide the shards during a restore | Built. It is a function of the backup's records, and changes no protocol. The file system is down for a backup and a restore |
+| **Split a shard online** | Built last, on the rules of `namespace.Divider` |
 
 Slots are assigned round-robin, so with a multiple of the shards each new one takes slots from one old one, which keeps its id. Nothing is merged.
 Most tables begin with an inode, and go to its slot's shard. The queues of retired items are filtered item by item. The usage and the history
@@ -15,10 +15,21 @@ totals of each project are summed again from the records, which precede them in 
 An intent names its shard in the decider's record, and its steps can belong to several of the new shards. So a backup with an intent is refused.
 That costs nothing, because growth must stop the clients anyway.
 
-## What an online split still lacks
+## Online splits
 
-- Every read and command must check that its shard owns the slot, and every call must carry its caller's shard count. Above all, a sweep must
-  refuse the marks of an old shard list, or it would delete live blocks.
-- Only bootstrap creates Raft groups.
-- The copy must follow the source's changes until a freeze, and a commit or an abort in the control group must end that freeze.
-- The simulator must crash each role at each step.
+`internal/meta/shardsplit` has the protocol. These choices kept it small:
+
+| Choice | Instead of | Reason |
+| --- | --- | --- |
+| The source's leader drives, and only it aborts | An abort in the control group | One log orders the freeze and its end, so a commit cannot race an abort |
+| A set of the keys written during the copy | A Pebble snapshot and a replay of the log | Commands are not divisible by slot, and a long snapshot keeps erased data |
+| The target fills through its own log | Ingested tables | Repair, restarts and old disks need no new case |
+| The freeze waits until no intent is left | Moving intents | An intent names its shard in the decider's record |
+| `freeze_count` extends the Raft term | A check of each lease, wait and proposal | All state of a leader ends at once, by code that failovers already test |
+| A check of the shard count after each loop | The count in each request | A loop sends the same requests as before. The GC cycle checks in its log entry |
+| Nodes route by inode, and redirect | An error for a stale map | Only the lease cache of a client had to change |
+
+The simulator found its three injected bugs: unrecorded writes during the copy, no ownership check, and no check of the shard count.
+
+A split costs about 2 s even for an empty shard, because the plan reaches the nodes by heartbeats. If `node declare-lost` drops the entry
+that committed or finished a split, source and target disagree with the map, and nothing repairs that.

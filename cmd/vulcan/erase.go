@@ -43,7 +43,9 @@ deleted. The exit code is 10 if the receipt is incomplete.`,
 			return nil
 		},
 		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, paths []string) error {
-			return options.runErasure(ctx, global, cluster, paths)
+			return excludeSplits(ctx, clientcore.Get(cluster).Control, "erase", func() error {
+				return options.runErasure(ctx, global, cluster, paths)
+			})
 		}),
 	}
 	flags := command.Flags()

@@ -26,7 +26,11 @@ damaged, and 10 otherwise; the output then names the damaged paths.`,
 			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
 				bar := newProgressBar("Checking inodes", -1)
 				checkOptions.ReportProgress = func(inodeCount uint64) { _ = bar.Set64(int64(inodeCount)) }
-				report, err := fsck.Check(command.Context(), client, checkOptions)
+				var report *fsck.Report
+				err := excludeSplits(command.Context(), client, "fsck", func() (err error) {
+					report, err = fsck.Check(command.Context(), client, checkOptions)
+					return err
+				})
 				if _ = bar.Finish(); err != nil {
 					return err
 				}

@@ -27,7 +27,7 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 files of the initial metadata nodes at the given addresses (usually 3 or 5).
 Every other machine joins with a token.
 
-The number of shards cannot change later, so give --planned-files for the final size.`,
+--planned-files chooses the number of shards. "vulcan shard grow" can raise it later.`,
 		Example: "  vulcan init --dir ~/vulcan --planned-files 400_000_000 meta-a:7400 meta-b:7400 meta-c:7400",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, addresses []string) error {

@@ -75,6 +75,9 @@ func writeStatus(w io.Writer, status *controlpb.Status) {
 	fmt.Fprintf(w, "Metadata:  %d of %d nodes up, %d shards, %s inodes%s\n",
 		controlpb.CountUp(status.MetadataNodes), len(status.MetadataNodes), status.ShardCount,
 		humanize.Comma(int64(usage.GetInodeCount())), replication)
+	if growth := status.Growth; growth != nil {
+		fmt.Fprintf(w, "Growth:    to %d shards; %s\n", growth.PlannedShardCount, describeGrowth(growth))
+	}
 	fmt.Fprintf(w, "Storage:   %d of %d nodes up, %s used, %s available\n",
 		controlpb.CountUp(status.StorageNodes), len(status.StorageNodes), humanize.IBytes(usage.GetUsedBytes()),
 		humanize.IBytes(usage.GetAvailableBytes()))

@@ -61,6 +61,10 @@ func TestCodedBlocksSurviveFaultsDuringConversion(t *testing.T) {
 	runScenario(t, "coding --storage 13 --duration 0 --classes saved")
 }
 
+func TestShardSplitsDuringFaultsFailNoCall(t *testing.T) {
+	runScenario(t, "split --duration 0 --faults kill,pause,depose")
+}
+
 func TestGarbageCollectionKeepsLiveBlocks(t *testing.T) {
 	runScenario(t, "churn --duration 12s --scale 0.5")
 }

@@ -31,16 +31,38 @@ func (f fixture) getProjectUsage() client.QuotaAmount {
 	return quotas[0].Usage
 }
 
-func TestRestoreIntoMoreShardsKeepsEverything(t *testing.T) {
+func startFixtureWithShards(t *testing.T, shardCount uint16) fixture {
 	t.Parallel()
-	const runCount, fileCount, fileLimit = 16, 3, 1000
-	f := fixture{testcluster.Start(t, testcluster.Options{
+	return fixture{testcluster.Start(t, testcluster.Options{
 		StorageCount: 3,
 		Configure: func(node localcluster.Node, file *config.File) {
 			configureNode(node, file)
-			file.Meta.ShardCount = 2
+			file.Meta.ShardCount = shardCount
 		},
 	}), t}
+}
+
+func (f fixture) restoreIntoShards(path string, shardCount uint16) {
+	f.replaceMetadataNodesWithShards(shardCount)
+	f.RequireCommand("backup", "restore", path)
+	f.StartStoppedNodes()
+}
+
+func TestRestoreIntoMoreShardsKeepsEverything(t *testing.T) {
+	checkGrowthKeepsEverything(t, 12, func(f fixture, _ *client.File) string {
+		path, id := f.createBackup()
+		f.replaceMetadataNodesWithShards(7)
+		require.Contains(t, f.RunCommand("backup", "restore", path).Stderr, "or with a multiple of that")
+		f.restoreIntoShards(path, 12)
+		return id
+	})
+}
+
+// checkGrowthKeepsEverything fills 2 shards, of which grow must make shardCount. grow returns the id of a backup,
+// and ends the lock of lockedFile.
+func checkGrowthKeepsEverything(t *testing.T, shardCount int, grow func(f fixture, lockedFile *client.File) string) {
+	const runCount, fileCount, fileLimit = 16, 3, 1000
+	f := startFixtureWithShards(t, 2)
 	files, ctx := f.Connect(t), t.Context()
 	require.NoError(t, files.Mkdir(ctx, "/project", 0o755))
 	require.NoError(t, files.SetQuota(ctx, "/project", client.QuotaAmount{Files: fileLimit}))
@@ -64,18 +86,12 @@ func TestRestoreIntoMoreShardsKeepsEverything(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, held.Lock(client.LockExclusive))
 	f.requireHealthy()
-	f.RequireCommand("fsck")
 	usage := f.getProjectUsage()
-	path, id := f.createBackup()
 
-	f.replaceMetadataNodesWithShards(7)
-	require.Contains(t, f.RunCommand("backup", "restore", path).Stderr, "or with a multiple of that")
-	f.replaceMetadataNodesWithShards(12)
-	f.RequireCommand("backup", "restore", path)
-	f.StartStoppedNodes()
+	id := grow(f, held)
 	f.requireHealthy()
 	files = f.Connect(t)
-	require.Len(t, clientcore.Get(files).Control.GetMap().GetShards(), 12)
+	require.Len(t, clientcore.Get(files).Control.GetMap().GetShards(), shardCount)
 	require.NotContains(t, f.RequireCommand("backup", "list"), "partial")
 	f.RequireCommand("backup", "release", id)
 	require.Zero(t, f.collectGarbage())

@@ -24,8 +24,11 @@ const DefaultRunName = "run"
 // runRandomFaults checks the workload under one random fault after another.
 func (s *session) runRandomFaults() error {
 	names := selectFaults(s.options.Faults)
-	isTolerated := !slices.ContainsFunc(names, func(name string) bool { return !faults[name].isTolerated })
-	return s.checkWorkloadDuring(func() error { return s.injectFaults(names) }, isTolerated)
+	return s.checkWorkloadDuring(func() error { return s.injectFaults(names, s.injectFault) }, areAllTolerated(names))
+}
+
+func areAllTolerated(names []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool { return !faults[name].isTolerated })
 }
 
 // checkWorkloadDuring records the workload while disturb runs, audits the final state through
@@ -118,11 +121,11 @@ func (s *session) dumpStacks() (err error) {
 
 // injectFaults injects every fault once, in random order, before it repeats one. With a duration
 // of 0, it stops after each fault has been injected once.
-func (s *session) injectFaults(names []string) error {
+func (s *session) injectFaults(names []string, inject func(name string) error) error {
 	deadline := time.Now().Add(s.options.Duration)
 	for {
 		for _, index := range s.random.Perm(len(names)) {
-			if err := s.injectFault(names[index]); err != nil {
+			if err := inject(names[index]); err != nil {
 				return fmt.Errorf("fault %s: %w", names[index], err)
 			}
 			if s.options.Duration > 0 && time.Now().After(deadline) {

@@ -87,6 +87,7 @@ var scenarios = addPartialFaultScenarios(map[string]scenario{
 	"corruption":     {run: (*session).runCorruption, configure: shortenTimers},
 	"churn":          {run: (*session).runChurn, configure: shortenTimers},
 	"coding":         {run: (*session).runCoding, configure: shortenTimers, needsLoopDisks: true},
+	"split":          {run: (*session).runSplits, configure: configureSplits},
 	"upgrade":        {run: (*session).runUpgrade, configure: shortenTimers},
 	"wave-healthy":   {run: newWaveScenario(func(*session, []testbed.Node) error { return nil })},
 	"wave-kill":      {run: newWaveScenario((*session).Kill)},
@@ -141,7 +142,7 @@ func Run(ctx context.Context, name string, options Options) error {
 		return err
 	}
 	isAnySelected := func(matches func(fault) bool) bool {
-		return name == "random" &&
+		return (name == "random" || name == "split") &&
 			slices.ContainsFunc(selectFaults(options.Faults), func(name string) bool { return matches(faults[name]) })
 	}
 	if selected.needsClockOverlay || isAnySelected(func(f fault) bool { return f.needsClockOverlay }) {
