@@ -11,6 +11,8 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base/workerpool"
 )
 
 // The exit codes, which the root command's help lists.
@@ -33,6 +35,7 @@ func (e exitError) Unwrap() error { return e.error }
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process immediately.
+	workerpool.EnableReuse()
 	os.Exit(runCommandLine(ctx, os.Args[1:]))
 }
 

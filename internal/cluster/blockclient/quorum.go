@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/workerpool"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
@@ -251,11 +252,11 @@ func (q *quorum) startAttempt(ctx context.Context, node *placement.Node, now tim
 	started := &attempt{node: node, mapVersion: version, startTime: now}
 	q.inFlight = append(q.inFlight, started)
 	q.tracker.beginAttempt(node.ID, now)
-	go func() {
+	workerpool.Go(func() {
 		started.data, started.err = q.call(started.progress.Observe(ctx), version, node)
 		q.tracker.endAttempt(node.ID)
 		q.results <- started
-	}()
+	})
 }
 
 // continueAfterPass fails the operation, schedules the next pass or begins it.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/workerpool"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
@@ -43,7 +44,7 @@ func ReadWithConfirmation[Response any](
 	queries := make([]termQuery, len(addresses))
 	for index, address := range addresses {
 		queries[index] = termQuery{address: address, done: make(chan struct{})}
-		go queries[index].run(ctx, router, group)
+		workerpool.Go(func() { queries[index].run(ctx, router, group) })
 	}
 	unconfirmed, quorum, err := read(ctx, true)
 	if err != nil {

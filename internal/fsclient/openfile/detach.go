@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/workerpool"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
@@ -28,7 +29,7 @@ func (f *File) runDetached(ctx context.Context, copies []*workingCopy, work func
 		return work(ctx)
 	}
 	result := make(chan error, 1)
-	go func() { result <- work(context.WithValue(context.WithoutCancel(ctx), callerKey{}, ctx)) }()
+	workerpool.Go(func() { result <- work(context.WithValue(context.WithoutCancel(ctx), callerKey{}, ctx)) })
 	select {
 	case err := <-result:
 		return err

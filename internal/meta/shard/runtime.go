@@ -8,6 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
+	"github.com/vulcan-fs/vulcan/internal/base/workerpool"
 )
 
 // systemRuntime implements shardleader.Runtime.
@@ -30,13 +31,17 @@ func (systemRuntime) GetRandom() uint64 {
 
 func (systemRuntime) RunConcurrently(first, second func()) {
 	var tasks sync.WaitGroup
-	tasks.Go(second)
+	tasks.Add(1)
+	workerpool.Go(func() {
+		defer tasks.Done()
+		second()
+	})
 	first()
 	tasks.Wait()
 }
 
 func (systemRuntime) RunInBackground(task func()) {
-	go task()
+	workerpool.Go(task)
 }
 
 // clockOrigin precedes every reading of the monotonic clock.
