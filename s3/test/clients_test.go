@@ -57,6 +57,7 @@ var clientScripts = map[string]string{
 }
 
 func TestClientsShareFilesWithAMount(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	large := make([]byte, 20<<20)
 	rand.Read(large)

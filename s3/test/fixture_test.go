@@ -38,7 +38,7 @@ func TestMain(m *testing.M) {
 // fixture is a cluster with one mount, to which "vulcan cluster up --s3" has added a gateway.
 type fixture struct {
 	*testcluster.Cluster
-	t       *testing.T
+	t       testing.TB
 	gateway localcluster.Node
 	access  localcluster.S3Access
 	// s3 loads no default configuration, so it contacts only the gateway. It does not retry.
@@ -47,8 +47,7 @@ type fixture struct {
 	bucketPath string
 }
 
-func startFixture(t *testing.T) *fixture {
-	t.Parallel()
+func startFixture(t testing.TB) *fixture {
 	f := &fixture{Cluster: testcluster.Start(t, testcluster.Options{MetaCount: 1, MountCount: 1}), t: t}
 	var result struct{ S3 localcluster.S3Access }
 	output := f.RequireCommand("cluster", "up", "--dir", f.Directory, "--s3", "--json")

@@ -65,6 +65,7 @@ func (f *fixture) countStorageBytes() (total int64) {
 }
 
 func TestCompletionMovesNoDataAndSurvivesGarbageCollection(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	input, contents := f.uploadParts("large", 8)
 	f.RequireCommand("gc", "run", "--retention", "0s") // The stamps of the parts are now below the horizon.
@@ -79,6 +80,7 @@ func TestCompletionMovesNoDataAndSurvivesGarbageCollection(t *testing.T) {
 }
 
 func TestKilledGatewayLeavesAWholeObjectOrNone(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	for round := range 8 {
 		key := fmt.Sprint("directory/", round)
@@ -107,6 +109,7 @@ func TestKilledGatewayLeavesAWholeObjectOrNone(t *testing.T) {
 }
 
 func TestSignalReloadsKeysUnlessTheyAreInvalid(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	reload := func(uid int, expectedLog string) {
 		keys := fmt.Sprintf("[[key]]\naccess_key = 'new'\nsecret_key = '0123456789abcdef'\nuid = %d\ngid = 7\n", uid)
