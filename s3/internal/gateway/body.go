@@ -12,11 +12,7 @@ import (
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
-
-	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 )
-
-const transferBufferBytes = 1 << 20
 
 // requestBody is the payload of a put or a part.
 type requestBody struct {
@@ -63,9 +59,7 @@ func copyAndHash(
 		}
 		writers = append(writers, checksumHash)
 	}
-	buffer := bufpool.Get(transferBufferBytes)
-	defer bufpool.Put(buffer)
-	count, err = io.CopyBuffer(io.MultiWriter(writers...), source, buffer)
+	count, err = copyPipelined(source, writers...)
 	if result.ETag = fmt.Sprintf(`"%x"`, md5Hash.Sum(nil)); checksumHash != nil {
 		result.Checksum.Value = utils.Base64SumString(checksumHash.Sum(nil))
 	}

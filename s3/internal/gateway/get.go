@@ -17,7 +17,6 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/vulcan-fs/vulcan/client"
-	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 )
 
 // openObject returns the headers and bytes of one version (F1).
@@ -107,9 +106,7 @@ func (r *responseBody) Read(buffer []byte) (int, error) {
 
 // WriteTo replaces the HTTP server's buffer of 4 KiB.
 func (r *responseBody) WriteTo(destination io.Writer) (int64, error) {
-	buffer := bufpool.Get(transferBufferBytes)
-	defer bufpool.Put(buffer)
-	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{r}, buffer)
+	return copyPipelined(r, destination)
 }
 
 func (r *responseBody) Close() error { return r.file.Close() }
