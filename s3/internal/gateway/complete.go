@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -32,6 +33,9 @@ type completion struct {
 func newCompletion(u *upload, input *s3.CompleteMultipartUploadInput) (c *completion, err error) {
 	c = &completion{upload: u, input: input}
 	parts := input.MultipartUpload.Parts
+	if len(parts) == 0 {
+		return nil, s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
 	if c.etag, err = backend.ComputeMultipartETagFromPartETags(u.id, parts); err != nil {
 		return nil, err
 	}
@@ -132,14 +136,9 @@ func (c *completion) joinParts() (record, error) {
 	}
 	defer c.removeEmptyParents(c.description.Key)
 	defer file.Discard()
-	var parts []*openedFile
-	var size int64
-	for index, listed := range c.input.MultipartUpload.Parts {
-		part, err := c.appendPart(file.File, size, listed, index == len(c.input.MultipartUpload.Parts)-1)
-		if err != nil {
-			return record{}, err
-		}
-		parts, size = append(parts, part), size+part.info.Size()
+	parts, size, err := c.appendParts(file.File)
+	if err != nil {
+		return record{}, err
 	}
 	if expected := c.input.MpuObjectSize; expected != nil && *expected != size {
 		return record{}, s3err.GetIncorrectMpObjectSizeErr(size, *expected)
@@ -156,28 +155,51 @@ func (c *completion) joinParts() (record, error) {
 	return record{ETag: r.ETag, Checksum: r.Checksum, ObjectName: name}, c.convertAbsence(err)
 }
 
-// appendPart checks the ETag on the handle that it copies, because a request can replace the part meanwhile.
-func (c *completion) appendPart(
-	destination *client.File, offset int64, listed types.CompletedPart, isLast bool,
-) (*openedFile, error) {
-	invalidPartErr := s3err.GetInvalidPartErr(c.id, *listed.PartNumber, *listed.ETag)
+// appendParts returns the parts, closed, and their total size. It opens them in batches, because a part must be
+// copied while the epoch of its open can still be pinned.
+func (c *completion) appendParts(destination *client.File) (parts []*openedFile, size int64, err error) {
+	for listed := range slices.Chunk(c.input.MultipartUpload.Parts, requestParallelism) {
+		batch := make([]*openedFile, len(listed))
+		err = runInParallel(len(batch), func(index int) (err error) {
+			batch[index], err = c.openPart(listed[index])
+			return err
+		})
+		for _, part := range batch {
+			if err == nil {
+				_, err = destination.CopyRange(part.File, 0, size, part.info.Size())
+				size += part.info.Size()
+			}
+			if part != nil {
+				part.Discard()
+			}
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		parts = append(parts, batch...)
+	}
+	for _, part := range parts[:len(parts)-1] {
+		if part.info.Size() < minPartBytes {
+			return nil, 0, s3err.GetEntityTooSmallErr(part.info.Size(), minPartBytes)
+		}
+	}
+	return parts, size, nil
+}
+
+// openPart checks the ETag on the handle that will be copied, because a request can replace the part meanwhile.
+func (c *completion) openPart(listed types.CompletedPart) (*openedFile, error) {
 	part, err := c.openFile(c.getPartPath(int(*listed.PartNumber)))
-	if isAbsent(err) {
-		return nil, invalidPartErr
-	} else if err != nil {
+	if err == nil {
+		expected := findChecksum(&listed, part.Checksum.Algorithm)
+		if backend.AreEtagsSame(part.ETag, *listed.ETag) &&
+			expected.Algorithm == part.Checksum.Algorithm && part.Checksum.verify(expected.Value) == nil {
+			return part, nil
+		}
+		part.Discard()
+	} else if !isAbsent(err) {
 		return nil, err
 	}
-	defer part.Discard()
-	expected := findChecksum(&listed, part.Checksum.Algorithm)
-	if !backend.AreEtagsSame(part.ETag, *listed.ETag) ||
-		expected.Algorithm != part.Checksum.Algorithm || part.Checksum.verify(expected.Value) != nil {
-		return nil, invalidPartErr
-	}
-	if !isLast && part.info.Size() < minPartBytes {
-		return nil, s3err.GetEntityTooSmallErr(part.info.Size(), minPartBytes)
-	}
-	_, err = destination.CopyRange(part.File, 0, offset, part.info.Size())
-	return part, err
+	return nil, s3err.GetInvalidPartErr(c.id, *listed.PartNumber, *listed.ETag)
 }
 
 // combineChecksums derives the object's checksum from those of its parts, and verifies the request's.
