@@ -48,7 +48,7 @@ func (b *bucket) deleteDirectoryObject(key objectKey) error {
 	if err != nil || directory.ETag == "" {
 		return err
 	}
-	if err := b.writeDirectoryRecord(key.getPath(), record{IsImplicit: true}, true); err != nil {
+	if err := cmp.Or(b.markImplicit(key.getPath()), b.writeDirectoryRecord(key.getPath(), record{})); err != nil {
 		return err
 	}
 	b.removeImplicitDirectory(key.getPath()) // Its last entry may have been deleted meanwhile.

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
 	"syscall"
@@ -9,6 +11,10 @@ import (
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
 )
+
+// implicitXattr marks a directory that the gateway removes with its last entry, unless it is an object. It has the
+// inode number, so a copy is not marked. It is not part of the record, which a concurrent put may be writing.
+const implicitXattr = "user.s3.implicit"
 
 // maxAttemptCount bounds the repetitions of a step whose directory is removed concurrently.
 const maxAttemptCount = 50
@@ -81,19 +87,26 @@ func (b *bucket) createDirectories(directory string) error {
 	if err != nil {
 		return err
 	}
-	return b.writeDirectoryRecord(directory, record{IsImplicit: true}, false)
+	return b.markImplicit(directory)
+}
+
+func encodeImplicitMark(info fs.FileInfo) []byte { return fmt.Append(nil, getAttributes(info).Inode) }
+
+func (b *bucket) markImplicit(directory string) error {
+	info, err := b.files.Stat(b.ctx, directory+"/")
+	if err != nil {
+		return err
+	}
+	return b.files.SetXattr(b.ctx, directory+"/", implicitXattr, encodeImplicitMark(info))
 }
 
 // writeDirectoryRecord fails with ENOENT if the directory is removed before it has the record.
-func (b *bucket) writeDirectoryRecord(directory string, r record, mayReplace bool) error {
+func (b *bucket) writeDirectoryRecord(directory string, r record) error {
 	opened, err := b.openFile(directory + "/")
 	if err != nil {
 		return err
 	}
 	defer opened.Discard()
-	if opened.ETag != "" && !mayReplace {
-		return nil
-	}
 	if _, err := writeRecord(opened.File, r); err != nil {
 		return err
 	}
@@ -110,7 +123,7 @@ func (b *bucket) putDirectory(key objectKey, r record) error {
 		if err := b.createDirectories(key.getPath()); err != nil {
 			return err
 		}
-		return b.writeDirectoryRecord(key.getPath(), r, true)
+		return b.writeDirectoryRecord(key.getPath(), r)
 	})
 }
 
@@ -128,8 +141,9 @@ func (b *bucket) removeImplicitDirectory(directory string) bool {
 		return isRemoved(err)
 	}
 	defer opened.Discard()
-	if !opened.IsImplicit {
-		return false
+	mark, err := opened.GetXattr(implicitXattr)
+	if opened.ETag != "" || !bytes.Equal(mark, encodeImplicitMark(opened.info)) {
+		return isRemoved(err)
 	}
 	if err := b.files.Rmdir(b.ctx, directory); err != nil {
 		return isRemoved(err)

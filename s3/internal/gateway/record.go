@@ -22,8 +22,6 @@ type record struct {
 	ETag     string   `json:"etag,omitempty"`
 	Checksum checksum `json:"checksum,omitzero"`
 	Headers  headers  `json:"headers,omitzero"`
-	// IsImplicit marks a directory that the gateway removes with its last entry.
-	IsImplicit bool `json:"is_implicit,omitempty"`
 	// Key is set for an upload.
 	Key objectKey `json:"key,omitempty"`
 	// ObjectName is set for the claim of a completion.
