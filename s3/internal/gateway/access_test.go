@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"io/fs"
+	"mime/multipart"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -204,6 +206,9 @@ func TestUnsupportedFeaturesAreRefused(t *testing.T) {
 	f.requireObject("file", "data")
 	_, err = f.s3.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("other")})
 	f.requireCode("AccessDenied", err)
+	_, err = f.s3.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucketName, ObjectLockEnabledForBucket: new(true)})
+	f.requireCode("NotImplemented", err)
+	require.Equal(t, http.StatusNotImplemented, f.sendUnsigned("PUT", f.endpoint+"/runs/file?X-Amz-Tagging=a"))
 	_, err = f.s3.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucketName})
 	require.NoError(t, err)
 }
@@ -228,4 +233,31 @@ func TestTLSCarriesChunkedBodies(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, put.ChecksumCRC32C)
 	f.requireObject("file", contents)
+}
+
+func TestFormUploadIsCheckedLikeAPut(t *testing.T) {
+	f := newFixture(t)
+	postFile := func(name, value string) int {
+		signed, err := s3.NewPresignClient(f.s3).PresignPostObject(t.Context(),
+			&s3.PutObjectInput{Bucket: bucketName, Key: new("file")},
+			func(options *s3.PresignPostOptions) { options.Conditions = []any{map[string]string{name: value}} })
+		require.NoError(t, err)
+		var body bytes.Buffer
+		form := multipart.NewWriter(&body)
+		signed.Values[name] = value
+		for name, value := range signed.Values {
+			require.NoError(t, form.WriteField(name, value))
+		}
+		f.requireSuccess(form.WriteField("file", "data"), form.Close())
+		response, err := http.Post(f.endpoint+"/runs", form.FormDataContentType(), &body)
+		require.NoError(t, err)
+		response.Body.Close()
+		return response.StatusCode
+	}
+	require.Equal(t, http.StatusNotImplemented, postFile("x-amz-server-side-encryption", "AES256"))
+	require.Equal(t, http.StatusNotImplemented, postFile("acl", "public-read"))
+	require.Equal(t, http.StatusBadRequest, postFile("x-amz-checksum-crc32", "AAAAAA=="))
+	require.Empty(t, f.listPaths())
+	require.Equal(t, http.StatusNoContent, postFile("acl", "private"))
+	f.requireObject("file", "data")
 }

@@ -114,13 +114,15 @@ func TestGetDuringReplacementsReturnsOneVersion(t *testing.T) {
 func TestWrongChecksumChangesNothing(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	require.NoError(t, f.putObject("file", "previous"))
+	// The end of this body coincides with the end of a buffer.
+	contents := newRandomText(2 * transferBufferBytes)
 	encodeZeros := func(length int) *string { return new(base64.StdEncoding.EncodeToString(make([]byte, length))) }
 	for _, input := range []s3.PutObjectInput{
 		{ContentMD5: encodeZeros(16)}, {ChecksumCRC32: encodeZeros(4)}, {ChecksumCRC32C: encodeZeros(4)},
 		{ChecksumCRC64NVME: encodeZeros(8)}, {ChecksumSHA1: encodeZeros(20)}, {ChecksumSHA256: encodeZeros(32)},
 	} {
 		for _, key := range []string{"file", "new/file"} {
-			input.Bucket, input.Key, input.Body = bucketName, &key, strings.NewReader("data")
+			input.Bucket, input.Key, input.Body = bucketName, &key, strings.NewReader(contents)
 			_, err := f.s3.PutObject(ctx, &input)
 			f.requireCode("BadDigest", err)
 		}

@@ -69,13 +69,8 @@ func (f *fileBackend) PutObject(
 	defer convertError(&err)
 	b, key, err := f.openKey(request, input.Bucket, input.Key)
 	mayReplace, conditionErr := parseWriteConditions(input.IfMatch, input.IfNoneMatch)
-	if err := cmp.Or(err, conditionErr); err != nil {
+	if err := cmp.Or(err, conditionErr, checkFormFields(request)); err != nil {
 		return output, err
-	}
-	// The fields of a POST form do not pass through refuseUnsupportedHeaders.
-	if omitEmpty(input.Tagging) != nil || omitEmpty(input.WebsiteRedirectLocation) != nil ||
-		input.SSECustomerKey != nil {
-		return output, s3err.GetAPIError(s3err.ErrNotImplemented)
 	}
 	readBody := func(destination io.Writer) (record, error) {
 		body := requestBody{input.Body, input.ContentLength, findChecksum(&input, input.ChecksumAlgorithm)}

@@ -17,8 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
-	"github.com/versity/versitygw/s3api/utils"
-	"github.com/versity/versitygw/s3err"
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
@@ -112,32 +110,6 @@ func (s *Server) countRequest(request fiber.Ctx) error {
 	err := request.Next()
 	s.requests.WithLabelValues(strings.Clone(request.Method()), strconv.Itoa(request.Response().StatusCode())).Inc()
 	return err
-}
-
-// refuseUnsupportedHeaders fails the requests for features that the library would otherwise drop silently.
-func refuseUnsupportedHeaders(request fiber.Ctx) error {
-	for rawName, value := range request.Request().Header.All() {
-		name := strings.ToLower(string(rawName))
-		if len(value) == 0 || !isUnsupportedHeader(name, string(value)) {
-			continue
-		}
-		refusal := s3err.GetAPIError(s3err.ErrNotImplemented)
-		refusal.Description = fmt.Sprintf("The header %s is not supported.", name)
-		request.Response().Header.SetContentType(fiber.MIMEApplicationXML)
-		return request.Status(refusal.StatusCode()).Send(refusal.XMLBody(utils.EnsureRequestIDs(request)))
-	}
-	return request.Next()
-}
-
-func isUnsupportedHeader(name, value string) bool {
-	switch name {
-	case "x-amz-acl":
-		return value != "private" && value != "bucket-owner-full-control"
-	case "x-amz-tagging", "x-amz-website-redirect-location", "x-amz-write-offset-bytes", "x-amz-rename-source":
-		return true
-	default:
-		return strings.HasPrefix(name, "x-amz-server-side-encryption") || strings.HasPrefix(name, "x-amz-grant-")
-	}
 }
 
 // wrapListener adds TLS here, because the library's option needs a type that it does not export.
