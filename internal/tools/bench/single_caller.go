@@ -80,7 +80,8 @@ func runSingleCaller(r *runner) error {
 func (s *singleCaller) runScript(c *client, script string, input []byte, expected string) error {
 	command := exec.CommandContext(s.ctx, "bash", "-o", "pipefail", "-c", script)
 	command.Dir, command.Stdin = c.root, bytes.NewReader(input)
-	command.Env = append(os.Environ(), "LC_ALL=C", "GIT_CONFIG_GLOBAL=/dev/null")
+	// With --user, git may not search root's home directory for its ignore file.
+	command.Env = append(os.Environ(), "LC_ALL=C", "GIT_CONFIG_GLOBAL=/dev/null", "XDG_CONFIG_HOME=/dev/null")
 	start := time.Now()
 	output, err := command.CombinedOutput()
 	s.recorder.recordCall("command", script, start)
