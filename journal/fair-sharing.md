@@ -59,6 +59,25 @@ The steps for the save beside large writes, on a loaded machine with one run eac
 | The same with 2 blocks | 25 | 1,759 |
 | 4 blocks, a push of dropped segments and an early dial (three runs) | 24 to 28 | 63 to 181 |
 
+## A storage node's incoming link
+
+The kernel buffers whole payloads before the server admits them, so TCP divided the link by connection. Now a client asks for a turn first, but only
+while the server's replies say so, which spares an uncontended put the round trip. The turn is the put's ticket in the window. A smaller receive
+buffer would need no new frame, but it cannot hold back a payload that fits it, and a zero window for 10 s closes the connection.
+
+A user with 4 clients wrote beside one with 40, to three nodes with links of 400 Mbit/s. Each row is one run on a loaded machine. The links stayed full.
+
+| Step | The first user's share with files of 4 MiB | Of 128 KiB |
+| --- | --: | --: |
+| Before | 8% | 20% |
+| Turns once a payload has waited in the window, or a small one has taken 10 ms | 8% | 46% |
+| Turns have their own latency at low load, measured only while no payload arrives without one | 6 and 10% | |
+| Turns also once 8 payloads arrive at once | 53% | 47% |
+
+The window had taken the latency of a burst's first put for that at low load, although 80 other payloads shared the link. It then grew until nothing
+waited. An earlier attempt, with a separate call for the turn, probably failed for the same reason. A user with a single client got 9 to 24% in the second step,
+because a client keeps only 2 to 4 blocks in flight on a slow link.
+
 ## What went wrong
 
 - Few bytes in flight do not keep the interface's queue from overflowing: BBR filled it with three flows. The long saves were dropped segments and SYNs.
@@ -66,6 +85,4 @@ The steps for the save beside large writes, on a loaded machine with one run eac
 - The latency at low load followed the load: a node's follower work delays even an empty window, so its standard rose from 0.7 to 30 ms within 5 s. It now rises slowly while shared.
 - A get ended when its handler did, so a saturated link was invisible. With several users it now ends at the client's acknowledgement. On links of 150 Mbit/s, a user
   with one mount beside one with three went from 29% of the bytes to 32% and 39%, in single runs.
-- **Puts still divide a storage node's link by client, not by user.** The kernel buffers whole payloads before the server admits them. A call that waited for a turn
-  before each payload left that user at 24%, as without it, and was removed. Its requests probably waited behind earlier payloads on their own connection.
 - `Overloaded` also reports permanent conditions, such as the limit of sessions. Only an admission refusal may restart a call's timeout.

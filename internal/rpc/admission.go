@@ -59,6 +59,8 @@ const (
 	classLargeGet
 	// classLargePut is admitted before its payload is read, so that a waiting one takes no memory.
 	classLargePut
+	// classTurnPut is admitted before its payload is sent.
+	classTurnPut
 	// classAwaitedGet finishes when the client has its payload, so that the window covers the node's link too.
 	classAwaitedGet
 )
@@ -108,19 +110,6 @@ func (s *Server) refuseCall(format string, arguments ...any) error {
 func IsAdmissionRefusal(err error) bool {
 	classified, isClassified := errors.AsType[*fserr.Error](err)
 	return isClassified && classified.Kind == fserr.Overloaded && strings.HasPrefix(classified.Message, refusalPrefix)
-}
-
-// admitLargePayload waits for the turn of a limited call with such a payload. The later calls of the connection wait
-// too, so a client sends those of another user on another connection.
-func (call *serverCall) admitLargePayload(h header) error {
-	if !call.isLimited || h.payloadBytes < largeTransferBytes {
-		return nil
-	}
-	c, flow := call.connection, call.connection.getFlow(h)
-	flow.Class = classLargePut
-	err := c.server.admission.Acquire(c.ctx, &call.ticket, flow, seekCostBytes+int64(h.payloadBytes))
-	call.hasTicket = err == nil
-	return err
 }
 
 // submitCall runs the call when its turn comes.

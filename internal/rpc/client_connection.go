@@ -18,12 +18,15 @@ type clientConnection struct {
 	dialErr error
 	dialed  chan struct{}
 
+	lastCallID atomic.Uint32
 	// userCount is the number of callers that have acquired the connection.
 	userCount atomic.Int32
 	// largeTransferCount counts the large transfers, all of largeTransferUser, which the pool's mutex guards.
 	largeTransferCount atomic.Int32
 	largeTransferUser  fairqueue.User
 	linkCheck          linkCheckState
+	// needsTurn is set if the last reply had flagNeedsTurn.
+	needsTurn atomic.Bool
 	// sentBytes is a length of the outgoing stream that the kernel is known to have sent.
 	sentBytes atomic.Uint64
 	// unusedTime grows with each sweep, until a caller acquires the connection.
@@ -34,7 +37,6 @@ type clientConnection struct {
 
 	mu struct {
 		sync.Mutex
-		lastCallID uint32
 		// calls has a channel of capacity 1 per call. Whoever deletes an
 		// entry may send to it or close it.
 		calls map[uint64]chan frame
@@ -77,17 +79,32 @@ func (c *clientConnection) release() {
 }
 
 // call sends a request and returns its response or error frame.
-func (c *clientConnection) call(ctx context.Context, h header, request Message, payload []byte) (frame, error) {
+func (c *clientConnection) call(
+	ctx context.Context, h header, isLimited bool, request Message, payload []byte,
+) (frame, error) {
 	c.callCount.Add(1)
 	defer c.callCount.Add(-1)
+	for counter := uint32(0); counter == 0; h.callID |= uint64(counter) { // A ping cancels call 0.
+		counter = c.lastCallID.Add(1)
+	}
+	if isLimited && len(payload) >= minTurnPayloadBytes && c.needsTurn.Load() {
+		if reply, err := c.waitForTurn(ctx, h, payload); err != nil || reply.kind == frameError {
+			return reply, err
+		}
+	}
+	return c.exchangeFrames(ctx, h, request, payload)
+}
+
+// exchangeFrames sends one frame, and returns the next one with its call id.
+func (c *clientConnection) exchangeFrames(
+	ctx context.Context, h header, request Message, payload []byte,
+) (frame, error) {
 	replies := make(chan frame, 1)
 	c.mu.Lock()
 	if err := c.mu.err; err != nil {
 		c.mu.Unlock()
 		return frame{}, err
 	}
-	c.mu.lastCallID = max(c.mu.lastCallID+1, 1) // A ping cancels call 0.
-	h.callID |= uint64(c.mu.lastCallID)
 	c.mu.calls[h.callID] = replies
 	c.mu.Unlock()
 
@@ -131,9 +148,10 @@ func (c *clientConnection) readResponses() error {
 		if err != nil {
 			return err
 		}
-		if h.kind != frameResponse && h.kind != frameError {
+		if h.kind != frameResponse && h.kind != frameError && h.kind != frameTurn {
 			return fmt.Errorf("server sent a frame of kind %d", h.kind)
 		}
+		c.needsTurn.Store(h.method&flagNeedsTurn != 0)
 		reply, err := c.readBody(h)
 		if err != nil {
 			return err

@@ -25,6 +25,9 @@ const (
 	frameError
 	frameCancel
 	frameOneWay
+	// These are described in payload_turn.go.
+	frameTurnRequest
+	frameTurn
 )
 
 // header precedes a frame's message, which precedes its payload.
@@ -72,7 +75,7 @@ func decodeHeader(buffer *[headerBytes]byte) (header, error) {
 		clock:               int64(binary.LittleEndian.Uint64(buffer[24:])),
 		clusterTag:          binary.LittleEndian.Uint64(buffer[32:]),
 	}
-	if h.kind < frameRequest || h.kind > frameOneWay {
+	if h.kind < frameRequest || h.kind > frameTurn {
 		return header{}, fserr.New(fserr.Invalid, "unknown frame kind %d", h.kind)
 	}
 	return h, checkFrameSize(int(h.messageBytes), int(h.payloadBytes))

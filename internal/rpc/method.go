@@ -232,7 +232,7 @@ func callMethod[Response any](
 	if err != nil {
 		return nil, nil, describeFailure(err, method, address)
 	}
-	reply, err := connection.call(ctx, h, request, payload)
+	reply, err := connection.call(ctx, h, method.isLimited, request, payload)
 	connection.endTransfer(t)
 	connection.release()
 	if err != nil {

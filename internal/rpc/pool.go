@@ -138,6 +138,10 @@ func (p *Pool) chooseConnectionLocked(route route) *clientConnection {
 
 func (p *Pool) addConnectionLocked(route route) []*clientConnection {
 	added := newClientConnection()
+	main := route
+	if main.side = (transfer{}); len(p.mu.connections[main]) > 0 {
+		added.needsTurn.Store(p.mu.connections[main][0].needsTurn.Load())
+	}
 	p.mu.connections[route] = append(p.mu.connections[route], added)
 	go p.runConnection(route, added)
 	return p.mu.connections[route]

@@ -47,6 +47,10 @@ type Server struct {
 
 	queuedCallCount  atomic.Int64
 	refusedCallCount atomic.Uint64
+	// turnEndTime is the time since startTime until which payloads need a turn, or 0.
+	turnEndTime atomic.Int64
+	// arrivingPayloadCount counts the payloads in receiveRequest, and earlyPayloadCount those without a turn.
+	arrivingPayloadCount, earlyPayloadCount atomic.Int64
 
 	// closeMutex orders the start of a connection against Close.
 	closeMutex  sync.Mutex

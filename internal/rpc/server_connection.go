@@ -43,6 +43,7 @@ type serverConnection struct {
 	mu struct {
 		sync.Mutex
 		cancelByCallID map[uint64]context.CancelFunc
+		turns          map[uint64]*payloadTurn
 	}
 }
 
@@ -103,9 +104,14 @@ func (c *serverConnection) serveFrame() error {
 		return c.admitCall(h)
 	case frameOneWay:
 		return c.deliverMessage(h)
+	case frameTurnRequest:
+		return c.serveTurnRequest(h)
 	case frameCancel:
 		c.mu.Lock()
 		cancel := c.mu.cancelByCallID[h.callID]
+		if turn := c.mu.turns[h.callID]; turn != nil {
+			turn.cancel()
+		}
 		c.mu.Unlock()
 		if cancel != nil {
 			cancel()
@@ -185,10 +191,7 @@ func (c *serverConnection) admitCall(h header) error {
 		return err
 	}
 	call := &serverCall{connection: c, handler: handler, isLimited: isLimited}
-	if err := call.admitLargePayload(h); err != nil {
-		return err
-	}
-	if err := call.readRequest(h); err != nil {
+	if err := call.receiveRequest(h); err != nil {
 		call.finishAdmission(nil)
 		return err
 	}
@@ -219,7 +222,8 @@ func (c *serverConnection) discardBody(h header) error {
 }
 
 func (c *serverConnection) writeError(ctx context.Context, callID uint64, cause error) error {
-	return c.writeFrame(ctx, header{kind: frameError, callID: callID}, (*errorMessage)(fserr.Classify(cause)), nil)
+	reply := header{kind: frameError, method: c.server.getReplyFlags(), callID: callID}
+	return c.writeFrame(ctx, reply, (*errorMessage)(fserr.Classify(cause)), nil)
 }
 
 // serverCall is one admitted call.
@@ -262,7 +266,8 @@ func (call *serverCall) run() {
 	}
 
 	if err == nil {
-		if err = c.writeFrame(call.ctx, header{kind: frameResponse, callID: h.callID}, response, payload); err != nil {
+		reply := header{kind: frameResponse, method: c.server.getReplyFlags(), callID: h.callID}
+		if err = c.writeFrame(call.ctx, reply, response, payload); err != nil {
 			err = fmt.Errorf("send the response to %s: %w", call.handler.name, err)
 		}
 	}

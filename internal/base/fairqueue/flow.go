@@ -52,13 +52,13 @@ func GetUser(ctx context.Context) User {
 // Class separates the calls of one user on one client, so that its cheap calls do not wait behind its costly ones.
 type Class uint8
 
-const classCount = 5
+const classCount = 6
 
 // Flow is a sequence of calls that wait in the order of their arrival.
 type Flow struct {
 	User   User
 	Client string
-	// Class is below 5.
+	// Class is below 6.
 	Class Class
 }
 

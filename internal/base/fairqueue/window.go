@@ -167,6 +167,10 @@ func (w *Window) admitWaitersLocked(now time.Time) {
 	}
 }
 
+// MarkLoaded says that calls which the window has not admitted use the resource, so that the latency of the running
+// call is not that at low load.
+func (t *Ticket) MarkLoaded() { t.isUnloaded = false }
+
 func (t *Ticket) recordWait(now time.Time) {
 	t.WaitTime = max(now.Sub(t.startTime), 0)
 	t.leaf.parent.parent.waitTime += t.WaitTime
