@@ -14,6 +14,8 @@ const (
 	maxGenerationDuration = 500 * time.Millisecond
 	// A client can delay the others of its user once it has heavyClientFactor times MinCost outstanding.
 	heavyClientFactor = 4
+	// maxClientSampleCount bounds the search for a lighter client, which starts at a random one.
+	maxClientSampleCount = 256
 	// medianStep is the factor by which a sample moves the estimate of a median.
 	medianStep = 1.05
 	// stallDuration is the time without any finished call after which a shared window grows.
@@ -166,12 +168,18 @@ func (c *controller) canDelayOtherFlow(root *node) bool {
 		}
 		only = user
 	}
-	if only == nil || only.outstandingCost < heavyClientFactor*c.options.MinCost {
+	if only == nil || only.heaviestChild == nil ||
+		only.heaviestChild.outstandingCost < heavyClientFactor*c.options.MinCost {
 		return false
 	}
-	lowest, highest := only.outstandingCost, int64(0)
+	sampleCount := 0
 	for _, client := range only.children {
-		lowest, highest = min(lowest, client.outstandingCost), max(highest, client.outstandingCost)
+		if client.outstandingCost < only.heaviestChild.outstandingCost/4 {
+			return true
+		}
+		if sampleCount++; sampleCount == maxClientSampleCount {
+			break
+		}
 	}
-	return highest >= heavyClientFactor*c.options.MinCost && lowest < highest/4
+	return false
 }

@@ -48,7 +48,9 @@ type node struct {
 	waiterCount int
 	// outstandingCost is that of the waiting and the running calls, if the owner keeps it.
 	outstandingCost int64
-	waitTime        time.Duration
+	// heaviestChild had the highest outstandingCost when that of a child last changed.
+	heaviestChild *node
+	waitTime      time.Duration
 	// wasUsed is set by findLeaf, and cleared by a sweep.
 	wasUsed bool
 }
@@ -186,6 +188,9 @@ func (n *node) chargeCost(cost int64) {
 func (n *node) addOutstandingCost(cost int64) {
 	for ; n != nil; n = n.parent {
 		n.outstandingCost += cost
+		if p := n.parent; p != nil && (p.heaviestChild == nil || n.outstandingCost > p.heaviestChild.outstandingCost) {
+			p.heaviestChild = n
+		}
 	}
 }
 
