@@ -31,5 +31,6 @@ That costs nothing, because growth must stop the clients anyway.
 
 The simulator found its three injected bugs: unrecorded writes during the copy, no ownership check, and no check of the shard count.
 
-A split costs about 2 s even for an empty shard, because the plan reaches the nodes by heartbeats. If `node declare-lost` drops the entry
-that committed or finished a split, source and target disagree with the map, and nothing repairs that.
+A split costs about 2 s even for an empty shard, because the plan reaches the nodes by heartbeats. If `node declare-lost` drops a split from
+only some of the three groups, the tree's repair and GC would delete the names and blocks of the unlisted slots. Both therefore compare
+each shard's slots with the map, and stop. A repair would have to rebuild the map from the shards' records, and is not built.

@@ -43,7 +43,8 @@ deleted. The exit code is 10 if the receipt is incomplete.`,
 			return nil
 		},
 		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, paths []string) error {
-			return excludeSplits(ctx, clientcore.Get(cluster).Control, "erase", func() error {
+			reportWait := func() { fmt.Fprintln(os.Stderr, "Waiting for the shard split that 'vulcan status' shows.") }
+			return clientcore.Get(cluster).Control.ExcludeSplits(ctx, "vulcan erase", reportWait, func() error {
 				return options.runErasure(ctx, global, cluster, paths)
 			})
 		}),

@@ -27,7 +27,7 @@ damaged, and 10 otherwise; the output then names the damaged paths.`,
 				bar := newProgressBar("Checking inodes", -1)
 				checkOptions.ReportProgress = func(inodeCount uint64) { _ = bar.Set64(int64(inodeCount)) }
 				var report *fsck.Report
-				err := excludeSplits(command.Context(), client, "fsck", func() (err error) {
+				err := client.ReadBetweenSplits(command.Context(), "vulcan fsck", func() (err error) {
 					report, err = fsck.Check(command.Context(), client, checkOptions)
 					return err
 				})

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -62,11 +60,4 @@ func describeGrowth(growth *controlpb.GrowthStatus) string {
 	}
 	return fmt.Sprintf("splitting shard %d, %s copied, %s",
 		growth.Source, humanize.IBytes(growth.CopiedBytes), escapeText(growth.State))
-}
-
-// excludeSplits calls run between two splits. commandName appears in the status of a growth that waits.
-func excludeSplits(ctx context.Context, client *controlclient.Client, commandName string, run func() error) error {
-	return client.ExcludeSplits(ctx, "vulcan "+commandName, func() {
-		fmt.Fprintln(os.Stderr, "Waiting for the running shard split, which 'vulcan status' shows.")
-	}, run)
 }

@@ -159,6 +159,54 @@ func TestGrowthWaitsForExclusionAndOutlastsItsCommand(t *testing.T) {
 	f.growShards(2)
 }
 
+func TestSplitCompletesAfterDeclaredLoss(t *testing.T) {
+	f := startFixtureWithShards(t, 1)
+	files, ctx := f.Connect(t), t.Context()
+	for index := range directoryCount {
+		writeFiles(t, files, fmt.Sprint("/", index), 1)
+	}
+	f.requireHealthy()
+	control := clientcore.Get(files).Control
+	_, err := controlclient.Call(ctx, control, controlpb.GrowShards, &controlpb.GrowShardsRequest{ShardCount: 2})
+	require.NoError(t, err)
+	f.waitUntil("the split is planned", func() bool {
+		status, err := control.GetStatus(ctx)
+		return err == nil && (status.Growth.GetTarget() != 0 || status.ShardCount == 2)
+	})
+
+	f.continueFromFirstDisk()
+	f.waitUntilStatusContains("nodes up, 2 shards")
+	f.requireHealthy()
+	for index := range directoryCount {
+		f.requireFiles(fmt.Sprint("/", index), 1)
+	}
+}
+
+// With four nodes, the control group continues from meta0, and shard 1 from the current meta3.
+func TestLostSplitStopsRecoveryAndGarbageCollection(t *testing.T) {
+	t.Parallel()
+	f := fixture{testcluster.Start(t, testcluster.Options{
+		MetaCount: 4, StorageCount: 3,
+		Configure: func(_ localcluster.Node, file *config.File) { file.Meta.ShardCount = 1 },
+	}), t}
+	files, nodes := f.Connect(t), f.ListNodes(localcluster.RoleMeta)
+	for index := range directoryCount {
+		writeFiles(t, files, fmt.Sprint("/", index), 1)
+	}
+	f.requireHealthy()
+	require.NoError(t, f.KillNodes(nodes[:1]))
+	f.growShards(2)
+
+	require.NoError(t, f.KillNodes(nodes))
+	f.destroyNodes(nodes[1:3])
+	f.startNodes(nodes)
+	f.waitUntilStatusContains("holds a group that has lost its majority")
+	f.waitUntil("status reports the lost split", func() bool {
+		f.RunCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address)
+		return strings.Contains(f.RunCommand("status", "--wait", "3s").Stdout, "part of a shard split was lost")
+	})
+}
+
 func TestEraseAfterSplitsLeavesNoNameInAnySource(t *testing.T) {
 	base := startFixtureWithShards(t, 1)
 	f := newErasureFixture(mirrorFixture{fixture: base, files: base.Connect(t)})

@@ -1,6 +1,7 @@
 package controlclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,24 +82,44 @@ func CollectFromShards[Result any](
 // ExcludeSplits calls run while no shard is being split. It first waits for a running split, which it reports once.
 // It fails with ErrShardSplit if its session has expired, and a split has begun, before run has returned.
 func (c *Client) ExcludeSplits(ctx context.Context, name string, reportWait func(), run func() error) error {
-	before, err := c.RefreshMap(ctx)
+	return c.deferNewSplits(ctx, name, func() error {
+		before, err := c.waitForSplit(ctx, reportWait)
+		if err == nil {
+			err = run()
+		}
+		if err != nil {
+			return err
+		}
+		return c.CheckNoSplit(ctx, before)
+	})
+}
+
+// ReadBetweenSplits is ExcludeSplits for a repeatable read. It does not wait for a running split, but calls read again
+// if that has ended meanwhile.
+func (c *Client) ReadBetweenSplits(ctx context.Context, name string, read func() error) error {
+	return c.deferNewSplits(ctx, name, func() error {
+		var readErr error
+		err := c.RepeatAfterSplits(ctx, func(*placement.Map) error {
+			readErr = read()
+			return nil
+		})
+		return cmp.Or(readErr, err)
+	})
+}
+
+func (c *Client) deferNewSplits(ctx context.Context, name string, run func() error) error {
+	current, err := c.RefreshMap(ctx)
 	if err != nil {
 		return err
 	}
-	if before.Record().GetClusterVersion() >= version.Format7 {
+	if current.Record().GetClusterVersion() >= version.Format7 {
 		session, err := c.openSession(ctx, &Session{name: name, excludesSplits: true})
 		if err != nil {
 			return err
 		}
 		defer session.Close()
-		if before, err = c.waitForSplit(ctx, reportWait); err != nil {
-			return err
-		}
 	}
-	if err := run(); err != nil {
-		return err
-	}
-	return c.CheckNoSplit(ctx, before)
+	return run()
 }
 
 // CheckNoSplit returns ErrShardSplit if a split has begun since the map before.

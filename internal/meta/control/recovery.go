@@ -9,7 +9,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
-	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/meta/treerepair"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
@@ -69,8 +68,7 @@ func (l *leader) recoverCluster(ctx context.Context) error {
 	hasLostCommits := make([]bool, shards.Count())
 	// The generations are read first, so that a loss during the later steps causes another recovery.
 	err := shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		request := &namespacepb.AdvanceEpochRequest{Group: uint32(shard)}
-		response, err := leaderclient.Call(ctx, l.shards.client.GetRouter(), shard, namespacepb.AdvanceEpoch, request)
+		response, err := shards.callAdvanceEpoch(ctx, &namespacepb.AdvanceEpochRequest{Group: uint32(shard)})
 		epochs[shard], generations[shard] = response.GetEpoch(), multiraft.GetGeneration(response.GetTerm())
 		hasLostCommits[shard-1] = clusterMap.NeedsRecovery(
 			uint32(shard), generations[shard], response.GetInodeCounterFloor())

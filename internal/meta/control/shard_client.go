@@ -1,11 +1,14 @@
 package control
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
@@ -32,6 +35,8 @@ type shardClient struct {
 	freedBytes atomic.Int64
 	// readMap is a linearizable read.
 	readMap func(context.Context) (*controlpb.ClusterMap, error)
+	// slotMismatch is the last such error of callAdvanceEpoch.
+	slotMismatch watch.Value[error]
 }
 
 // shardSet is the shards of one version of the map. It implements gc.Shards, treerepair.Shards and SessionShards.
@@ -62,13 +67,34 @@ func (c shardSet) checkCount(ctx context.Context) error {
 	return err
 }
 
-func (c *shardClient) AdvanceEpoch(ctx context.Context, shard ids.GroupID, epoch, fence ids.Epoch) error {
+func (c shardSet) AdvanceEpoch(ctx context.Context, shard ids.GroupID, epoch, fence ids.Epoch) error {
 	if fence != 0 {
 		c.StopShard(shard)
 	}
 	request := &namespacepb.AdvanceEpochRequest{Group: uint32(shard), Epoch: uint64(epoch), Fence: uint64(fence)}
-	_, err := leaderclient.Call(ctx, c.client.GetRouter(), shard, namespacepb.AdvanceEpoch, request)
+	_, err := c.callAdvanceEpoch(ctx, request)
 	return err
+}
+
+// callAdvanceEpoch fails if the shard has other slots than the map, as after a lost disk has undone part of a split.
+// Every GC cycle and recovery begins with it, and would otherwise delete the blocks or names of unlisted slots.
+func (c shardSet) callAdvanceEpoch(
+	ctx context.Context, request *namespacepb.AdvanceEpochRequest,
+) (*namespacepb.AdvanceEpochResponse, error) {
+	shard := ids.GroupID(request.Group)
+	response, err := leaderclient.Call(ctx, c.client.GetRouter(), shard, namespacepb.AdvanceEpoch, request)
+	expected := shardpb.MakeSlotBitmap(func(slot ids.Slot) bool { return c.clusterMap.GetShard(slot) == shard })
+	actual := response.GetSlotBitmap()
+	// A restore fills the shards of an unused cluster before it changes the map.
+	if len(actual) == 0 || bytes.Equal(actual, expected) || c.clusterMap.Record().CheckUnused() == nil {
+		return response, err
+	}
+	if err := c.checkCount(ctx); err != nil {
+		return nil, err
+	}
+	err = fmt.Errorf("shard %d has other slots than the cluster map, because part of a shard split was lost", shard)
+	c.slotMismatch.Store(err)
+	return nil, err
 }
 
 func (c *shardClient) sendReclaim(

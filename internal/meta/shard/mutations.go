@@ -73,6 +73,7 @@ func (l *leader) advanceEpoch(
 	return &namespacepb.AdvanceEpochResponse{
 		Epoch: shard.GetEpoch(), Fence: shard.GetFence(), Term: l.term,
 		InodeCounterFloor: shard.GetInodeCounterFloor(), IsUnderRepair: shard.GetIsUnderRepair(),
+		SlotBitmap: shard.GetSlotBitmap(),
 	}, nil
 }
 

@@ -204,8 +204,10 @@ type AdvanceEpochResponse struct {
 	// Those of the ShardRecord.
 	InodeCounterFloor uint64 `protobuf:"varint,4,opt,name=inode_counter_floor,json=inodeCounterFloor,proto3" json:"inode_counter_floor,omitempty"`
 	IsUnderRepair     bool   `protobuf:"varint,5,opt,name=is_under_repair,json=isUnderRepair,proto3" json:"is_under_repair,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From format 7.
+	SlotBitmap    []byte `protobuf:"bytes,70,opt,name=slot_bitmap,json=slotBitmap,proto3" json:"slot_bitmap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdvanceEpochResponse) Reset() {
@@ -271,6 +273,13 @@ func (x *AdvanceEpochResponse) GetIsUnderRepair() bool {
 		return x.IsUnderRepair
 	}
 	return false
+}
+
+func (x *AdvanceEpochResponse) GetSlotBitmap() []byte {
+	if x != nil {
+		return x.SlotBitmap
+	}
+	return nil
 }
 
 // EndSessions drops the locks, holds and stored results of sessions, and refuses
@@ -1307,13 +1316,15 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12-\n" +
 	"\x12project_generation\x18\x04 \x01(\x04R\x11projectGeneration\x12.\n" +
-	"\x13inode_counter_floor\x18\x05 \x01(\x04R\x11inodeCounterFloor\"\xae\x01\n" +
+	"\x13inode_counter_floor\x18\x05 \x01(\x04R\x11inodeCounterFloor\"\xcf\x01\n" +
 	"\x14AdvanceEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12.\n" +
 	"\x13inode_counter_floor\x18\x04 \x01(\x04R\x11inodeCounterFloor\x12&\n" +
-	"\x0fis_under_repair\x18\x05 \x01(\bR\risUnderRepair\"\x88\x01\n" +
+	"\x0fis_under_repair\x18\x05 \x01(\bR\risUnderRepair\x12\x1f\n" +
+	"\vslot_bitmap\x18F \x01(\fR\n" +
+	"slotBitmap\"\x88\x01\n" +
 	"\x12EndSessionsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x04R\bsessions\x12\x1f\n" +

@@ -84,6 +84,11 @@ func (m *AdvanceEpochResponse) CloneVT() *AdvanceEpochResponse {
 	r.Term = m.Term
 	r.InodeCounterFloor = m.InodeCounterFloor
 	r.IsUnderRepair = m.IsUnderRepair
+	if rhs := m.SlotBitmap; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SlotBitmap = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -525,6 +530,9 @@ func (this *AdvanceEpochResponse) EqualVT(that *AdvanceEpochResponse) bool {
 		return false
 	}
 	if this.IsUnderRepair != that.IsUnderRepair {
+		return false
+	}
+	if string(this.SlotBitmap) != string(that.SlotBitmap) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1159,6 +1167,15 @@ func (m *AdvanceEpochResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SlotBitmap) > 0 {
+		i -= len(m.SlotBitmap)
+		copy(dAtA[i:], m.SlotBitmap)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlotBitmap)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.IsUnderRepair {
 		i--
@@ -2218,6 +2235,10 @@ func (m *AdvanceEpochResponse) SizeVT() (n int) {
 	if m.IsUnderRepair {
 		n += 2
 	}
+	l = len(m.SlotBitmap)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2980,6 +3001,40 @@ func (m *AdvanceEpochResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnderRepair = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotBitmap", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlotBitmap = append(m.SlotBitmap[:0], dAtA[iNdEx:postIndex]...)
+			if m.SlotBitmap == nil {
+				m.SlotBitmap = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
