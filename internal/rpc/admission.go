@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/workerpool"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
@@ -116,7 +117,7 @@ func IsAdmissionRefusal(err error) bool {
 func (call *serverCall) submitCall() {
 	c, h := call.connection, call.request.header
 	if !call.isLimited || call.hasTicket {
-		c.server.workers.dispatch(call)
+		workerpool.Go(call.run)
 		return
 	}
 	flow, method := c.getFlow(h), call.handler.descriptor
@@ -136,7 +137,7 @@ func (call *serverCall) submitCall() {
 	}
 	call.hasTicket = true
 	if c.server.admission.Submit(&call.ticket, flow, cost, call) {
-		c.server.workers.dispatch(call)
+		workerpool.Go(call.run)
 	} else {
 		c.server.queuedCallCount.Add(1)
 	}
@@ -145,7 +146,7 @@ func (call *serverCall) submitCall() {
 // Start implements fairqueue.Starter.
 func (call *serverCall) Start() {
 	call.connection.server.queuedCallCount.Add(-1)
-	call.connection.server.workers.dispatch(call)
+	workerpool.Go(call.run)
 }
 
 // checkAdmission returns Overloaded if the call has waited for too long.

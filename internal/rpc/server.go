@@ -37,7 +37,6 @@ type Server struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	workers         workerPool
 	admission       *fairqueue.Window
 	connectionLimit *connectionLimit
 	tlsConfig       *tls.Config
@@ -147,7 +146,6 @@ func (s *Server) Close() {
 	s.cancel()
 	s.closeMutex.Unlock()
 	s.connections.Wait()
-	s.workers.close()
 }
 
 type peerKey struct{}
