@@ -24,7 +24,7 @@ const (
 	appendedExtentCount = 16_384 + 100
 )
 
-var fixturesWithoutSecondTree = []string{"0.1.0.zip", "0.2.0.zip"}
+var fixturesWithoutSecondTree = []string{"0.1.0", "0.2.0"}
 
 func writeSecondTree(t *testing.T, cluster *testcluster.Cluster, root string) {
 	ctx, writer := t.Context(), cluster.Connect(t)
