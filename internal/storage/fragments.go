@@ -76,6 +76,9 @@ func (node *Node) handleGetFragment(
 		node.throttle.RecordClientCall()
 	}
 	payload, err := coding.HandleGetFragment(ctx, node.store, request)
+	if rpc.GetPeer(ctx).Role != pki.RoleStorage {
+		node.metrics.getBytes.Add(uint64(len(payload)))
+	}
 	return &storagepb.GetFragmentResponse{}, payload, err
 }
 

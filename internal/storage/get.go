@@ -47,7 +47,13 @@ func (node *Node) handleGet(
 		return response, nil, err
 	}
 	payload, err := node.store.Read(ctx, hash, part.Offset, part.Length)
-	if fserr.Is(err, fserr.NotFound) && !request.IsCopyOnly {
+	switch {
+	case !fserr.Is(err, fserr.NotFound) || request.IsCopyOnly:
+	case request.AcceptsCoded:
+		_, err = node.findCoder(ctx, hash)
+		response.IsCoded = true
+		return response, nil, err
+	default:
 		payload, err = node.readCodedRange(ctx, part)
 	}
 	if err != nil {

@@ -67,10 +67,11 @@ func VerifyRange(hash Hash, blockLength, offset int, data, tree []byte) error {
 	if len(data) == blockLength {
 		return Verify(hash, data)
 	}
-	// The tree starts with the block's length, which Bao authenticates only
+	// The tree starts with the block's length, which the hash authenticates only
 	// when the range includes the last group.
+	check := rangeCheck{offset: offset, data: data}
 	if len(tree) != TreeSize(blockLength) || binary.LittleEndian.Uint64(tree) != uint64(blockLength) ||
-		!bao.VerifyChunk(data, tree, groupShift, uint64(offset), hash) {
+		!check.isSubtreeValid(decodeChainingValue(hash[:]), 0, blockLength, tree[treeHeaderSize:], guts.FlagRoot) {
 		return fserr.New(fserr.Corrupt, "block %s: %d bytes at offset %d do not match the hash",
 			hash, len(data), offset)
 	}

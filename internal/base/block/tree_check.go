@@ -30,6 +30,27 @@ func isSubtreeValid(expected [8]uint32, length int, nodes []byte, flags uint32) 
 		isSubtreeValid(right, length-leftLength, nodes[parentSize+getParentBytes(leftLength):], 0)
 }
 
+// rangeCheck verifies data, which is at offset in its block, and the nodes above it.
+type rangeCheck struct {
+	offset int
+	data   []byte
+}
+
+// isSubtreeValid checks the subtree over length bytes from start, whose parents start nodes in pre-order.
+func (c rangeCheck) isSubtreeValid(expected [8]uint32, start, length int, nodes []byte, flags uint32) bool {
+	switch {
+	case start+length <= c.offset || c.offset+len(c.data) <= start:
+		return true
+	case length <= GroupSize:
+		return guts.ChainingValue(compressSubtree(nil, c.data[start-c.offset:][:length], start)) == expected
+	}
+	left, right := decodeChainingValue(nodes), decodeChainingValue(nodes[HashSize:])
+	leftLength := getLeftSize(length)
+	return guts.ChainingValue(guts.ParentNode(left, right, &guts.IV, flags)) == expected &&
+		c.isSubtreeValid(left, start, leftLength, nodes[parentSize:], 0) &&
+		c.isSubtreeValid(right, start+leftLength, length-leftLength, nodes[parentSize+getParentBytes(leftLength):], 0)
+}
+
 func decodeChainingValue(encoded []byte) (value [8]uint32) {
 	for index := range value {
 		value[index] = binary.LittleEndian.Uint32(encoded[4*index:])

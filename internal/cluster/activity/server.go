@@ -85,7 +85,10 @@ func (s *sampler) countCall(call rpc.ObservedCall) {
 			key := binary.BigEndian.AppendUint64(nil, directory)
 			sample.directories.add(key, 1, 0).WaitNanoseconds += waitNanoseconds
 		}
-		if get, isGet := request.(*storagepb.GetRequest); isGet {
+		switch get := request.(type) {
+		case *storagepb.GetRequest:
+			sample.blocks.add(get.Hash, 1, uint64(payloadBytes)).WaitNanoseconds += waitNanoseconds
+		case *storagepb.GetFragmentRequest:
 			sample.blocks.add(get.Hash, 1, uint64(payloadBytes)).WaitNanoseconds += waitNanoseconds
 		}
 	}

@@ -69,9 +69,9 @@ type Client struct {
 	trialBudget *rate.Limiter
 	// A node can be fit for one kind of call and not for another: a full disk
 	// still serves gets.
-	puts, stamps, gets *nodeTracker
-	prober             *prober
-	uploads, downloads *transferWindow
+	puts, stamps, gets, slices *nodeTracker
+	prober                     *prober
+	uploads, downloads         *transferWindow
 	// saturationTime is when an operation older than saturationDelay last progressed, or nil.
 	saturationTime atomic.Pointer[time.Time]
 }
@@ -92,6 +92,7 @@ func New(options Options) *Client {
 		puts:        newNodeTracker(prober),
 		stamps:      newNodeTracker(prober),
 		gets:        newNodeTracker(prober),
+		slices:      newNodeTracker(prober),
 	}
 }
 
@@ -168,6 +169,8 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 		return nil, err
 	}
 	redirected := newRedirectedGet(c, part)
+	acceptsRedirect := !c.options.RefusesRedirects && block.AcceptsRedirect(ctx)
+	var attemptCount atomic.Int32
 	data, err := c.runQuorum(ctx, operation{
 		name:          "get",
 		hash:          part.Hash,
@@ -183,9 +186,14 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 			c.gets.sortByHealth(holders[ownerCount:])
 			return holders
 		},
-		call: func(ctx context.Context, _ ids.MapVersion, node *placement.Node) ([]byte, error) {
+		call: func(ctx context.Context, _ ids.MapVersion, node *placement.Node) (data []byte, err error) {
 			growStack(0)
-			data, err := c.fetchFromNode(ctx, node, part, !c.options.RefusesRedirects && block.AcceptsRedirect(ctx))
+			// A hedge must not wait for the same slices.
+			if attemptCount.Add(1) == 1 && acceptsRedirect {
+				data, err = c.fetchFromNodeOrSlices(ctx, node, part)
+			} else {
+				data, err = c.fetchFromNode(ctx, node, part, getOptions{acceptsRedirect: acceptsRedirect})
+			}
 			switch {
 			case !errors.Is(err, block.ErrHot):
 				return data, err
@@ -210,13 +218,18 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 	return data, err
 }
 
-// fetchFromNode gets part from one node and verifies it. With acceptsRedirect it
-// may fail with block.ErrHot.
+// getOptions allows the errors block.ErrHot and errCoded.
+type getOptions struct{ acceptsRedirect, acceptsCoded bool }
+
+// fetchFromNode gets part from one node and verifies it.
 func (c *Client) fetchFromNode(
-	ctx context.Context, node *placement.Node, part block.Range, acceptsRedirect bool,
+	ctx context.Context, node *placement.Node, part block.Range, options getOptions,
 ) ([]byte, error) {
-	request := &storagepb.GetRequest{Hash: part.Hash[:], Offset: uint32(part.Offset), Length: uint32(part.Length)}
-	if acceptsRedirect {
+	request := &storagepb.GetRequest{
+		Hash: part.Hash[:], Offset: uint32(part.Offset), Length: uint32(part.Length),
+		AcceptsCoded: options.acceptsCoded,
+	}
+	if options.acceptsRedirect {
 		request.BlockLength = uint32(part.BlockLength)
 	}
 	response, payload, err := storagepb.Get.Call(ctx, c.options.Pool, node.Address, request, nil)
@@ -224,8 +237,11 @@ func (c *Client) fetchFromNode(
 		return nil, err
 	}
 	c.gets.recordLoad(node.ID, int(response.Load))
-	if acceptsRedirect && response.IsHot {
+	if options.acceptsRedirect && response.IsHot {
 		return nil, block.ErrHot
+	}
+	if options.acceptsCoded && response.IsCoded {
+		return nil, errCoded
 	}
 	c.metrics.fetchedBytes.Add(float64(len(payload)))
 	data, err := block.VerifyPayload(part.Hash, part.BlockLength, part.Offset, part.Length, payload)

@@ -203,7 +203,7 @@ func TestGetPrefersAConnectedOwnerAtEqualLoad(t *testing.T) {
 	tracker, owners := cluster.client.gets, cluster.GetMap().GetOwners(0)
 	connected := owners[1]
 	_, whole := makeBlock(1, 100)
-	_, err := cluster.client.fetchFromNode(t.Context(), connected, whole, false)
+	_, err := cluster.client.fetchFromNode(t.Context(), connected, whole, getOptions{})
 	fserrtest.RequireKind(t, err, fserr.NotFound)
 	for range 20 {
 		tracker.sortByLoad(owners, whole.BlockLength)

@@ -46,6 +46,8 @@ type fakeNode struct {
 	minMapVersion uint64
 	flipsBit      bool
 	isHot         bool
+	// isCoded makes the node report each block as coded, to a get that accepts that.
+	isCoded bool
 }
 
 func (n *fakeNode) setFault(injected fault) { n.fault.Store(&injected) }
@@ -117,6 +119,9 @@ func (n *fakeNode) get(
 	defer n.mu.Unlock()
 	if request.BlockLength > 0 && n.isHot {
 		return &storagepb.GetResponse{IsHot: true}, nil, nil
+	}
+	if request.AcceptsCoded && n.isCoded {
+		return &storagepb.GetResponse{IsCoded: true}, nil, nil
 	}
 	data := n.blocks[block.Hash(request.Hash)]
 	if data == nil {

@@ -54,7 +54,7 @@ func (g *redirectedGet) fetchBlock(ctx context.Context, owner *placement.Node) (
 	if data == nil {
 		<-g.lock // A get from the owner is hedged like any other.
 		if err == nil {
-			data, err = g.client.fetchFromNode(ctx, owner, g.whole, false)
+			data, err = g.client.fetchFromNode(ctx, owner, g.whole, getOptions{})
 		}
 	}
 	if err == nil && g.client.options.PeerAddress != "" {

@@ -25,7 +25,7 @@ func (BlockGuard) CheckRequest(_ context.Context, caller pki.Principal, request 
 	switch request.(type) {
 	case *nodepb.PingRequest, *storagepb.ProbeRequest, *storagepb.GetRequest, *storagepb.GetCachedRequest,
 		*storagepb.FindSourceRequest, *storagepb.ReportTransferRequest, *storagepb.CheckRequest,
-		*storagepb.ReportCorruptRequest, *controlpb.ProbeLinkRequest:
+		*storagepb.GetFragmentRequest, *storagepb.ReportCorruptRequest, *controlpb.ProbeLinkRequest:
 		return nil
 	case *storagepb.PutRequest, *storagepb.StampRequest:
 		return checkWritable(caller)

@@ -13,7 +13,8 @@ var (
 
 	// GetFragment returns unverified bytes of a fragment that the node stores. It calls no other node.
 	GetFragment = rpc.NewBulkMethod[GetFragmentRequest, GetFragmentResponse](521,
-		"storage.GetFragment", pki.RoleStorage)
+		"storage.GetFragment", readerRoles).WithAdmissionLimit().
+		WithResponseBytes(func(request *GetFragmentRequest) int { return int(request.Length) })
 
 	// Purge removes the bytes of all deleted blocks and fragments from the node's files. It can take hours.
 	Purge = rpc.NewMethod[PurgeRequest, PurgeResponse](522, "storage.Purge", pki.RoleAdmin)

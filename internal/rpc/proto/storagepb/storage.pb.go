@@ -333,7 +333,9 @@ type GetRequest struct {
 	// The length of the block if the caller handles GetResponse.is_hot, or 0.
 	BlockLength uint32 `protobuf:"varint,6,opt,name=block_length,json=blockLength,proto3" json:"block_length,omitempty"`
 	// From format 6: answer NotFound instead of assembling the range from fragments.
-	IsCopyOnly    bool `protobuf:"varint,16,opt,name=is_copy_only,json=isCopyOnly,proto3" json:"is_copy_only,omitempty"`
+	IsCopyOnly bool `protobuf:"varint,16,opt,name=is_copy_only,json=isCopyOnly,proto3" json:"is_copy_only,omitempty"`
+	// From format 7: the caller handles GetResponse.is_coded.
+	AcceptsCoded  bool `protobuf:"varint,17,opt,name=accepts_coded,json=acceptsCoded,proto3" json:"accepts_coded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +405,13 @@ func (x *GetRequest) GetIsCopyOnly() bool {
 	return false
 }
 
+func (x *GetRequest) GetAcceptsCoded() bool {
+	if x != nil {
+		return x.AcceptsCoded
+	}
+	return false
+}
+
 // The payload is what block.VerifyPayload takes.
 type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -411,7 +420,9 @@ type GetResponse struct {
 	MapVersion uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// If set, there is no payload: the block has too many readers, and the caller
 	// should fetch all of it from the source that FindSource names.
-	IsHot         bool `protobuf:"varint,5,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	IsHot bool `protobuf:"varint,5,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	// If set, there is no payload: the node has only a fragment, and the caller should fetch the slices with GetFragment.
+	IsCoded       bool `protobuf:"varint,16,opt,name=is_coded,json=isCoded,proto3" json:"is_coded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +474,13 @@ func (x *GetResponse) GetMapVersion() uint64 {
 func (x *GetResponse) GetIsHot() bool {
 	if x != nil {
 		return x.IsHot
+	}
+	return false
+}
+
+func (x *GetResponse) GetIsCoded() bool {
+	if x != nil {
+		return x.IsCoded
 	}
 	return false
 }
@@ -1153,7 +1171,7 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\rStampResponse\x12\x18\n" +
 	"\astamped\x18\x01 \x03(\bR\astamped\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\"\xa1\x01\n" +
+	"mapVersion\"\xc6\x01\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
@@ -1161,12 +1179,14 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12!\n" +
 	"\fblock_length\x18\x06 \x01(\rR\vblockLength\x12 \n" +
 	"\fis_copy_only\x18\x10 \x01(\bR\n" +
-	"isCopyOnlyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"e\n" +
+	"isCopyOnly\x12#\n" +
+	"\raccepts_coded\x18\x11 \x01(\bR\facceptsCodedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x80\x01\n" +
 	"\vGetResponse\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\rR\x04load\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
 	"mapVersion\x12\x15\n" +
-	"\x06is_hot\x18\x05 \x01(\bR\x05isHotJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb1\x01\n" +
+	"\x06is_hot\x18\x05 \x01(\bR\x05isHot\x12\x19\n" +
+	"\bis_coded\x18\x10 \x01(\bR\aisCodedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb1\x01\n" +
 	"\x11FindSourceRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +

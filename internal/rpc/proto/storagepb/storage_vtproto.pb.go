@@ -116,6 +116,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.Length = m.Length
 	r.BlockLength = m.BlockLength
 	r.IsCopyOnly = m.IsCopyOnly
+	r.AcceptsCoded = m.AcceptsCoded
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -140,6 +141,7 @@ func (m *GetResponse) CloneVT() *GetResponse {
 	r.Load = m.Load
 	r.MapVersion = m.MapVersion
 	r.IsHot = m.IsHot
+	r.IsCoded = m.IsCoded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -534,6 +536,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 	if this.IsCopyOnly != that.IsCopyOnly {
 		return false
 	}
+	if this.AcceptsCoded != that.AcceptsCoded {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -557,6 +562,9 @@ func (this *GetResponse) EqualVT(that *GetResponse) bool {
 		return false
 	}
 	if this.IsHot != that.IsHot {
+		return false
+	}
+	if this.IsCoded != that.IsCoded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1091,6 +1099,18 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsCoded {
+		i--
+		if m.AcceptsCoded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.IsCopyOnly {
 		i--
 		if m.IsCopyOnly {
@@ -1157,6 +1177,18 @@ func (m *GetResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCoded {
+		i--
+		if m.IsCoded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsHot {
 		i--
@@ -1871,6 +1903,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	if m.IsCopyOnly {
 		n += 3
 	}
+	if m.AcceptsCoded {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1889,6 +1924,9 @@ func (m *GetResponse) SizeVT() (n int) {
 	}
 	if m.IsHot {
 		n += 2
+	}
+	if m.IsCoded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2756,6 +2794,26 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCopyOnly = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCoded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsCoded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2865,6 +2923,26 @@ func (m *GetResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHot = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCoded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCoded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
