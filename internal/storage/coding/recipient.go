@@ -168,7 +168,7 @@ func (coder *Coder) buildFragment(ctx context.Context, source ids.NodeID, offere
 	} else if offered.Index < fragment.DataCount {
 		part.Offset, part.Length = offered.Index*fragment.GetStride(offered.BlockLength), sliceLength
 	}
-	payload, err := coder.readVerifiedRange(ctx, source, part)
+	payload, readBytes, err := coder.readVerifiedRange(ctx, source, part)
 	if err != nil {
 		if ctx.Err() == nil {
 			coder.logWarning("cannot build a fragment", "block", offered.Hash, "index", offered.Index, "error", err)
@@ -191,28 +191,30 @@ func (coder *Coder) buildFragment(ctx context.Context, source ids.NodeID, offere
 		return 0, err
 	}
 	coder.builtFragments.Inc()
-	return len(payload), nil
+	return readBytes, nil
 }
 
 // readVerifiedRange returns the payload of a get of part, with a verified tree. It tries the copies of this node
 // and of source, then the stripe, and then all other copies.
-func (coder *Coder) readVerifiedRange(ctx context.Context, source ids.NodeID, part block.Range) ([]byte, error) {
+func (coder *Coder) readVerifiedRange(
+	ctx context.Context, source ids.NodeID, part block.Range,
+) (payload []byte, readBytes int, err error) {
 	clusterMap := coder.getMap()
 	for _, id := range slices.Compact([]ids.NodeID{coder.options.NodeID, source}) {
-		if payload := coder.fetchFromCopy(ctx, clusterMap.GetStorageNode(id), part); payload != nil {
-			return payload, nil
+		if payload = coder.fetchFromCopy(ctx, clusterMap.GetStorageNode(id), part); payload != nil {
+			return payload, len(payload), nil
 		}
 	}
-	payload, err := coder.assembleRange(ctx, part, false)
+	payload, err = coder.assembleRange(ctx, part, false)
 	for _, holder := range clusterMap.GetHolders(placement.GetGroup(part.Hash)) {
 		if payload == nil && !holder.Down {
 			payload = coder.fetchFromCopy(ctx, holder, part)
 		}
 	}
 	if payload == nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return payload, nil
+	return payload, part.BlockLength, nil // The decoding of one slice reads eight others.
 }
 
 // fetchFromCopy returns nil unless node, which may be nil, has a good full copy.
