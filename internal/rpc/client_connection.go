@@ -37,16 +37,15 @@ type clientConnection struct {
 
 	mu struct {
 		sync.Mutex
-		// calls has a channel of capacity 1 per call. Whoever deletes an
-		// entry may send to it or close it.
-		calls map[uint64]chan frame
+		// Whoever deletes an entry of calls may send to its channel or close that.
+		calls map[uint64]pendingCall
 		err   error
 	}
 }
 
 func newClientConnection() *clientConnection {
 	c := &clientConnection{dialed: make(chan struct{})}
-	c.mu.calls = make(map[uint64]chan frame)
+	c.mu.calls = make(map[uint64]pendingCall)
 	return c
 }
 
@@ -99,13 +98,13 @@ func (c *clientConnection) call(
 func (c *clientConnection) exchangeFrames(
 	ctx context.Context, h header, request Message, payload []byte,
 ) (frame, error) {
-	replies := make(chan frame, 1)
+	pending := newPendingCall(ctx)
 	c.mu.Lock()
 	if err := c.mu.err; err != nil {
 		c.mu.Unlock()
 		return frame{}, err
 	}
-	c.mu.calls[h.callID] = replies
+	c.mu.calls[h.callID] = pending
 	c.mu.Unlock()
 
 	if deadline, ok := ctx.Deadline(); ok {
@@ -119,7 +118,7 @@ func (c *clientConnection) exchangeFrames(
 	}
 	progress.recordQueuedRequest()
 	select {
-	case reply, ok := <-replies:
+	case reply, ok := <-pending.replies:
 		if !ok {
 			return frame{}, c.mu.err // Written once, before replies was closed.
 		}
@@ -136,7 +135,7 @@ func (c *clientConnection) exchangeFrames(
 func (c *clientConnection) takeCall(callID uint64) chan frame {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	replies := c.mu.calls[callID]
+	replies := c.mu.calls[callID].replies
 	delete(c.mu.calls, callID)
 	return replies
 }
@@ -152,7 +151,7 @@ func (c *clientConnection) readResponses() error {
 			return fmt.Errorf("server sent a frame of kind %d", h.kind)
 		}
 		c.needsTurn.Store(h.method&flagNeedsTurn != 0)
-		reply, err := c.readBody(h)
+		reply, err := c.readBodyInto(h, c.findResponseBuffer(h))
 		if err != nil {
 			return err
 		}
@@ -170,8 +169,8 @@ func (c *clientConnection) failCalls(cause error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.mu.err = fmt.Errorf("connection lost: %s", cause.Error())
-	for _, replies := range c.mu.calls {
-		close(replies)
+	for _, pending := range c.mu.calls {
+		close(pending.replies)
 	}
 	clear(c.mu.calls)
 }

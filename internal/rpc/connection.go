@@ -149,7 +149,10 @@ func (f *frame) release() {
 }
 
 // readBody reads the rest of the frame that h begins.
-func (c *connection) readBody(h header) (frame, error) {
+func (c *connection) readBody(h header) (frame, error) { return c.readBodyInto(h, nil) }
+
+// readBodyInto is readBody that fills buffer with the start of the payload, which is at least as long.
+func (c *connection) readBodyInto(h header, buffer []byte) (frame, error) {
 	f := frame{header: h}
 	if h.payloadBytes > 0 {
 		c.socket.bodyStartTime = time.Now()
@@ -159,7 +162,9 @@ func (c *connection) readBody(h header) (frame, error) {
 	if f.message, err = c.readBytes(h.messageBytes); err != nil {
 		return frame{}, err
 	}
-	f.payload, err = c.readBytes(h.payloadBytes)
+	if err = c.fillBuffer(buffer); err == nil {
+		f.payload, err = c.readBytes(h.payloadBytes - uint32(len(buffer)))
+	}
 	return f, err
 }
 
@@ -168,9 +173,13 @@ func (c *connection) readBytes(byteCount uint32) ([]byte, error) {
 		return nil, nil
 	}
 	buffer := bufpool.Get(int(byteCount))
-	c.socket.expectsBulk = byteCount >= bulkReadBytes
+	return buffer, c.fillBuffer(buffer)
+}
+
+func (c *connection) fillBuffer(buffer []byte) error {
+	c.socket.expectsBulk = len(buffer) >= bulkReadBytes
 	_, err := io.ReadFull(c.tls, buffer)
-	return buffer, err
+	return err
 }
 
 func (c *connection) close() {

@@ -10,7 +10,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
-	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
@@ -69,15 +68,15 @@ func (c *Client) fetchSlices(ctx context.Context, part block.Range) []byte {
 			return err
 		})
 	}
-	if fetches.Wait() == nil {
-		data, err := block.VerifyPayload(part.Hash, part.BlockLength, part.Offset, part.Length, payload)
-		if err == nil {
-			return data
-		}
+	err := fetches.Wait()
+	if err == nil {
+		_, err = block.VerifyPayload(part.Hash, part.BlockLength, part.Offset, part.Length, payload)
 	}
-	c.metrics.failedAttempts.WithLabelValues("slices").Inc()
-	bufpool.Put(payload)
-	return nil
+	if err != nil { // A connection may still be writing to payload, so it does not return to the pool.
+		c.metrics.failedAttempts.WithLabelValues("slices").Inc()
+		return nil
+	}
+	return payload[:part.Length]
 }
 
 // fetchSlice fills data, and with request.WithPrefix also tree, with unverified bytes.
@@ -85,18 +84,15 @@ func (c *Client) fetchSlice(
 	ctx context.Context, owner *placement.Node, request *storagepb.GetFragmentRequest, data, tree []byte,
 ) error {
 	ctx = new(rpc.Progress).Observe(ctx) // That of the attempt observes one call at a time.
-	_, payload, err := storagepb.GetFragment.Call(ctx, c.options.Pool, owner.Address, request, nil)
+	_, rest, err := storagepb.GetFragment.Call(rpc.WithResponseBuffer(ctx, data), c.options.Pool, owner.Address,
+		request, nil)
 	if err != nil {
 		return err
 	}
-	defer bufpool.Put(payload)
-	c.metrics.fetchedBytes.Add(float64(len(payload)))
-	if copy(data, payload) < len(data) {
-		return fserr.New(fserr.Corrupt, "a slice has %d bytes, expected %d", len(payload), len(data))
-	}
+	defer bufpool.Put(rest)
+	c.metrics.fetchedBytes.Add(float64(len(data) + len(rest)))
 	if request.WithPrefix {
-		key := fragment.MakeKey(block.Hash(request.Hash), int(request.Index))
-		header, err := fragment.DecodeHeader(key, payload[len(data):])
+		header, err := fragment.DecodeHeader(fragment.MakeKey(block.Hash(request.Hash), int(request.Index)), rest)
 		copy(tree, header.Tree)
 		return err
 	}
