@@ -46,5 +46,14 @@ Three copies of 3 PB take 9 PB. Most of those bytes are never written again and 
 
 Raw bytes per byte were 1.417. The target of 80% for healthy reads is missed for streams and 1 MiB regions. The cause is the second hop: on two
 cores, the storage nodes took 1.4 CPU seconds per GiB with copies and 3.6 with fragments, mostly in TLS and system calls, and the client 1.5
-with either. Reed-Solomon does not show, which is why two killed nodes cost streams nothing. Only a client that fetched the slices itself would
-remove that hop. That was not built, since clients were to stay unchanged. The rebuild's figure includes the restart of the node.
+with either. Reed-Solomon does not show, which is why two killed nodes cost streams nothing. The rebuild's figure includes the restart of the node.
+
+## Clients fetch the slices
+
+No tuning of the assembling node removes the second hop, so current clients fetch the data slices themselves. Earlier clients still work unchanged.
+
+- **A get asks an owner first,** which answers that the block is coded. A guess from earlier blocks would save that round trip, but the owner counts the readers of hot blocks.
+- **Clients do not decode.** After any fault they repeat the get without `accepts_coded`, so the search for fragments and the reports of wrong ones exist once.
+- **Wrong guess: the hop was the whole gap.** Without it, a quiet run gave 91% for one stream, but only 77% for 16 and 75% for 1 MiB regions. The measurement starts new mounts,
+  and the first touch of their heap was 37% of their CPU with copies. A buffer for each slice added half of that. Slices now arrive in the buffer of their range.
+- **A rebuild was charged an eighth of its reads,** so it took eight times `storage.background_rate`.
