@@ -39,7 +39,8 @@ func (c *Cache) beginCallLocked(shard *shardLeases, now time.Duration) CallStart
 	return CallStart{
 		Request: &namespacepb.LeaseRequest{
 			Holder: c.options.HolderID, Acknowledged: shard.acknowledged, MutationCount: c.mutationCount,
-			Group: uint32(shard.group),
+			LatencyMilliseconds: shard.latencyMilliseconds,
+			Group:               uint32(shard.group),
 		},
 		shard: shard, sentAt: now, mutationCount: c.mutationCount,
 	}
@@ -106,7 +107,20 @@ func (c *Cache) FinishCall(callStart CallStart, update *namespacepb.LeaseUpdate)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.pendingContents, callStart.contentsDirectory)
+	c.recordLatencyLocked(callStart, update)
 	c.applyUpdateLocked(callStart, update)
+}
+
+// recordLatencyLocked ignores a call that has waited for an election, because that shows no overload.
+func (c *Cache) recordLatencyLocked(callStart CallStart, update *namespacepb.LeaseUpdate) {
+	if callStart.shard == nil || update == nil {
+		return
+	}
+	latency := c.options.ReadClock() - callStart.sentAt
+	if known := callStart.Request.GetAcknowledged(); known != nil && known.Term != update.Cursor.GetTerm() {
+		latency = 0
+	}
+	callStart.shard.latencyMilliseconds = uint32(latency.Milliseconds()) + 1
 }
 
 // ApplyRecalls applies an update from PollRecalls.

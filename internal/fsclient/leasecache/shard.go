@@ -34,6 +34,8 @@ type shardLeases struct {
 	// short and long are the terms of the short and the long leases. long never ends before short.
 	short, long          leaseTerm
 	isExtensionRequested atomic.Bool
+	// latencyMilliseconds is for the field of that name in a LeaseRequest.
+	latencyMilliseconds uint32
 	// usedKey, if not nil, is ExtendRequest.UsedKey for the requested extension.
 	usedKey atomic.Pointer[namespacepb.LeaseKey]
 	// lastUseTime is Options.ReadClock at the latest grant or use of a lease.

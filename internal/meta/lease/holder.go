@@ -39,6 +39,8 @@ type holder struct {
 	// lastUseTime is 0 until the removal. No read under the client's leases is later.
 	lastUseTime   time.Duration
 	recallHistory recallHistory
+	// reportedLatency is from the latest request since the last maintenance pass, or 0.
+	reportedLatency time.Duration
 }
 
 // recall is one element of holder.recalls.

@@ -179,6 +179,7 @@ func (l *Leader) grantValues(
 		return nil
 	}
 	h.acknowledgeRecalls(l.options.Term, request.Acknowledged)
+	h.reportedLatency = time.Duration(request.LatencyMilliseconds) * time.Millisecond
 	update := h.makeUpdate(l.options.Term)
 	if len(h.recalls) >= maxUnacknowledgedRecalls {
 		return update

@@ -232,7 +232,7 @@ func (l *Leader) announceSize(ctx context.Context, requester HolderID, state *na
 		t.recallLocked(record, func(lease heldLease) bool { return lease.holder.id == requester }, now)
 		for index := previousCount; index < len(record.pending); index++ {
 			issued := &record.pending[index]
-			issued.deadline = min(issued.holder.getLatestExpiry(), now+t.duration)
+			issued.deadline = min(issued.holder.getLatestExpiry(), max(issued.holder.expiry, now+t.duration))
 		}
 		t.retireLocked(record, now)
 		r.awaited = slices.DeleteFunc(slices.Clone(record.pending),

@@ -42,7 +42,7 @@ type table struct {
 	// releasedAt has, by the hash of a key, releaseCount at the end of its latest
 	// revocation. A collision only refuses a grant.
 	releasedAt [stripeCount]uint64
-	// grantedDuration is below duration before a transfer. Only RunMaintenance changes it.
+	// grantedDuration is below duration before a transfer, and above it under overload. Only RunMaintenance changes it.
 	grantedDuration time.Duration
 	stable          stableInodes
 	// stableCtimeNs is the logged bound for long leases, or 0 while none is granted or extended.

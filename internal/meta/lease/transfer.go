@@ -1,12 +1,10 @@
 package lease
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/version"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // A new leader delays changes by the logged durations. Before a planned transfer, the leader therefore
@@ -52,44 +50,4 @@ func (l *Leader) canShortenLoggedDuration() bool {
 	shard := l.options.Machine.GetShardRecord()
 	return version.Format(shard.GetFormatVersion()) >= version.Format6 &&
 		time.Duration(shard.GetLeaseDurationNs()) > l.duration/transferDurationDivisor
-}
-
-// updateShortLeases shortens the leases for a pending transfer, and restores them after an abandoned one.
-// The logged duration always covers the remaining time of every short lease.
-func (l *Leader) updateShortLeases(ctx context.Context) error {
-	switch isPending := l.transfer.isPending(l.runtime.ReadMonotonicClock()); {
-	case isPending && !l.mayHaveLongLeases() && l.canShortenLoggedDuration():
-		shortened := l.duration / transferDurationDivisor
-		latestExpiry := l.setGrantedDuration(shortened)
-		if err := l.waitUntil(ctx, max(latestExpiry, l.predecessorExpiry)); err != nil {
-			return err
-		}
-		return l.logDuration(ctx, shortened)
-	case !isPending && l.grantedDuration != l.duration:
-		if err := l.logDuration(ctx, l.duration); err != nil {
-			return err
-		}
-		l.setGrantedDuration(l.duration)
-	}
-	return nil
-}
-
-// setGrantedDuration returns when the short leases that were granted before have expired.
-func (t *table) setGrantedDuration(duration time.Duration) (latestExpiry time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.grantedDuration = duration
-	for _, h := range t.holders {
-		latestExpiry = max(latestExpiry, h.expiry)
-	}
-	return latestExpiry
-}
-
-func (l *Leader) logDuration(ctx context.Context, duration time.Duration) error {
-	setLeases := &shardpb.SetLeases{LeaseDurationNs: int64(duration)}
-	result, err := l.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_SetLeases{SetLeases: setLeases}})
-	if err != nil {
-		return err
-	}
-	return result.Err
 }

@@ -3,9 +3,7 @@ package shard
 import (
 	"context"
 	"sync"
-	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
@@ -20,18 +18,6 @@ func (l *leader) logLeaseDuration(ctx context.Context) error {
 	if l.GetShardRecord().GetLeaseDurationNs() >= int64(l.service.options.LeaseDuration) {
 		return nil
 	}
-	return l.logOwnLeaseDuration(ctx)
-}
-
-// lowerLeaseDuration replaces a longer logged duration once the leases of earlier leaders have expired.
-func (l *leader) lowerLeaseDuration(ctx context.Context) {
-	logged := time.Duration(l.GetShardRecord().GetLeaseDurationNs())
-	if logged > l.service.options.LeaseDuration && ctxtime.Sleep(ctx, logged) {
-		_ = l.logOwnLeaseDuration(ctx) // After a failure, the next leader waits longer and then does the same.
-	}
-}
-
-func (l *leader) logOwnLeaseDuration(ctx context.Context) error {
 	setLeases := &shardpb.SetLeases{LeaseDurationNs: int64(l.service.options.LeaseDuration)}
 	_, err := l.Execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetLeases{SetLeases: setLeases}})
 	return err

@@ -87,7 +87,6 @@ func (r *replica) serve(ctx context.Context, term uint64, runtime systemRuntime)
 	defer loops.Wait()
 	loops.Go(func() { l.runTimeRepair(ctx) })
 	loops.Go(func() { l.runSplits(ctx) })
-	loops.Go(func() { l.lowerLeaseDuration(ctx) })
 	loops.Go(func() { l.RunMaintenance(ctx, recoveryInterval, recoveryInterval) })
 	for ctxtime.Sleep(ctx, recoveryInterval) {
 		l.reservations.RemoveExpired(time.Now())

@@ -194,9 +194,11 @@ type LeaseRequest struct {
 	// beyond MaxContentsEntries.
 	FurtherNames [][]byte `protobuf:"bytes,30,rep,name=further_names,json=furtherNames,proto3" json:"further_names,omitempty"`
 	// The shard under which the client records the update. After a split, another shard grants and extends nothing.
-	Group         uint32 `protobuf:"varint,14,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Group uint32 `protobuf:"varint,14,opt,name=group,proto3" json:"group,omitempty"`
+	// The duration of the client's latest read or extension on this shard, or 0 if it is unknown.
+	LatencyMilliseconds uint32 `protobuf:"varint,13,opt,name=latency_milliseconds,json=latencyMilliseconds,proto3" json:"latency_milliseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -302,6 +304,13 @@ func (x *LeaseRequest) GetFurtherNames() [][]byte {
 func (x *LeaseRequest) GetGroup() uint32 {
 	if x != nil {
 		return x.Group
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetLatencyMilliseconds() uint32 {
+	if x != nil {
+		return x.LatencyMilliseconds
 	}
 	return 0
 }
@@ -554,7 +563,7 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12$\n" +
-	"\x0ekernel_wait_ns\x18\x04 \x01(\x03R\fkernelWaitNs\"\x85\x04\n" +
+	"\x0ekernel_wait_ns\x18\x04 \x01(\x03R\fkernelWaitNs\"\xb8\x04\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12B\n" +
 	"\facknowledged\x18\x02 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\facknowledged\x12A\n" +
@@ -567,7 +576,8 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\fread_time_ns\x18\b \x01(\x10R\n" +
 	"readTimeNs\x12#\n" +
 	"\rfurther_names\x18\x1e \x03(\fR\ffurtherNames\x12\x14\n" +
-	"\x05group\x18\x0e \x01(\rR\x05group\"\xd3\x02\n" +
+	"\x05group\x18\x0e \x01(\rR\x05group\x121\n" +
+	"\x14latency_milliseconds\x18\r \x01(\rR\x13latencyMilliseconds\"\xd3\x02\n" +
 	"\vLeaseUpdate\x126\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\x06cursor\x124\n" +
 	"\arecalls\x18\x02 \x03(\v2\x1a.vulcan.namespace.LeaseKeyR\arecalls\x12\x1f\n" +

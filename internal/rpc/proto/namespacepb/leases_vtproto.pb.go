@@ -78,6 +78,7 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r.IncludesPopularNames = m.IncludesPopularNames
 	r.ReadTimeNs = m.ReadTimeNs
 	r.Group = m.Group
+	r.LatencyMilliseconds = m.LatencyMilliseconds
 	if rhs := m.SuspendedKeys; rhs != nil {
 		tmpContainer := make([]*LeaseKey, len(rhs))
 		for k, v := range rhs {
@@ -291,6 +292,9 @@ func (this *LeaseRequest) EqualVT(that *LeaseRequest) bool {
 		return false
 	}
 	if this.ReadTimeNs != that.ReadTimeNs {
+		return false
+	}
+	if this.LatencyMilliseconds != that.LatencyMilliseconds {
 		return false
 	}
 	if this.Group != that.Group {
@@ -624,6 +628,11 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Group))
 		i--
 		dAtA[i] = 0x70
+	}
+	if m.LatencyMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatencyMilliseconds))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.ReadTimeNs != 0 {
 		i -= 8
@@ -1009,6 +1018,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.ReadTimeNs != 0 {
 		n += 9
+	}
+	if m.LatencyMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatencyMilliseconds))
 	}
 	if m.Group != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Group))
@@ -1600,6 +1612,25 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatencyMilliseconds", wireType)
+			}
+			m.LatencyMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatencyMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
