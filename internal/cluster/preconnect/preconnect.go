@@ -26,6 +26,8 @@ const (
 	maxRoundInterval = 30 * time.Second
 	// metadataDialDelay outlasts most commands, which need only a few nodes.
 	metadataDialDelay = 500 * time.Millisecond
+	// A node refuses the handshakes that have waited too long behind those of other clients.
+	maxMetadataDialCount = 3
 )
 
 // Pool is the part of rpc.Pool that this package uses.
@@ -52,7 +54,7 @@ func MaintainConnections(ctx context.Context, pool Pool, listNodes func() []*pla
 	}
 }
 
-// ConnectMetadataNodes dials each node that should lead a shard once, in random order. A path would otherwise
+// ConnectMetadataNodes connects to each node that should lead a shard, in random order. A path would otherwise
 // meet the handshakes of its nodes in sequence, each behind those of all clients that start with it.
 func ConnectMetadataNodes(
 	ctx context.Context, connect func(ctx context.Context, address string) error, layout *controlpb.MetadataLayout,
@@ -66,11 +68,12 @@ func ConnectMetadataNodes(
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
 	ctxtime.Sleep(ctx, metadataDialDelay)
-	for _, index := range rand.Perm(len(addresses)) {
-		if start := time.Now(); ctx.Err() == nil {
-			_ = connect(ctx, addresses[index]) // A failure is left to the call that needs the node.
-			pauseAfterDial(ctx, start)
-		}
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	for range maxMetadataDialCount { // A further failure is left to the call that needs the node.
+		addresses = slices.DeleteFunc(addresses, func(address string) bool {
+			defer pauseAfterDial(ctx, time.Now())
+			return ctx.Err() != nil || connect(ctx, address) == nil
+		})
 	}
 }
 

@@ -60,3 +60,20 @@ func TestOnlyALastingClientDialsThePreferredLeaders(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedMetadataNodeIsDialedAgain(t *testing.T) {
+	layout := &controlpb.MetadataLayout{
+		Nodes:  []*controlpb.MetadataNode{{Address: "busy"}, {Address: "down"}},
+		Groups: []*controlpb.RaftGroup{{NodeIds: []uint32{1}}, {NodeIds: []uint32{2}}},
+	}
+	synctest.Test(t, func(t *testing.T) {
+		dialCounts := map[string]int{}
+		ConnectMetadataNodes(t.Context(), func(_ context.Context, address string) error {
+			if dialCounts[address]++; address == "down" || dialCounts[address] == 1 {
+				return context.DeadlineExceeded
+			}
+			return nil
+		}, layout)
+		require.Equal(t, map[string]int{"busy": 2, "down": maxMetadataDialCount}, dialCounts)
+	})
+}
