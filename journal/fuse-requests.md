@@ -78,7 +78,17 @@ last, a pause can follow the check.
 | Two timers that are never renewed together: the entry's, and the parent's attributes under `default_permissions` | Cached attributes make `stat` of a directory stale, and a suspend stops both |
 | A directory's change waits for the holder without a limit | One lost machine blocks it for ever |
 
-The cache stays, off by default: 13% is worth having where directories in use are never moved.
+[Sealed trees](sealed-trees.md) have since replaced that cache.
+
+### Entries behind an uncached LOOKUP
+
+Caching leased directories without any safety raises the wave's rate [1.4 times](request-loop.md#on-one-machine-of-32-cores), and saves 23% of the machine's CPU time. So we looked again
+for a design that is never stale and does not inspect callers. Each cached entry needs either a timer, which a pause stretches, or a request of the same walk that checks it.
+
+- **A later request** does not exist for `O_PATH`, for a walk that leaves through `..` or a mount point, or for an error such as `EISDIR`.
+- **An earlier request** does not exist for a walk that starts at the cached entry's parent P. The mount would have to cache nothing in P while anyone holds P.
+  But `open(P, O_PATH)` followed by `fstatat(descriptor, "C")` sends the same requests as `stat("P/C")`, so only an inspection of the first call shows that reference.
+- **An invalidation before the lease is returned** covers a mount that runs. A paused mount sends none, and its lease expires all the same.
 
 ## What bounded the wave at 0.1.0
 

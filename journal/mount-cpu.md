@@ -46,6 +46,7 @@ the entry from the mount point.
 | One waiting reader instead of three | 10% fewer context switches, and no clear change of CPU: 40.4 and 36.4 ms against 37.9 and 39.4 |
 | Kernel caching of entries behind an uncached LOOKUP | A walk from an `O_PATH` descriptor to a cached directory sends no request, and only inspection reveals that descriptor. Not built |
 | `FOPEN_NOFLUSH` for readers | Only FLUSH reports the close that ends `fcntl` locks, and a reader can lock after its open. At most 23 of 630 requests |
+| Profile-guided optimization, from a wave's profiles of all node types | The user time of all nodes was 47.9, 46.8 and 48.5 ms per job with it, and 48.8, 47.2 and 50.4 without, on a quiet machine. Not kept: 2% of that is under 1% of a job, and the profile would have to be renewed |
 | Fewer collections | The collector ran less than once per 100 jobs after the first change |
 
 A wrong guess was that `systemcall.Wait` often sleeps for a caller that is not asleep yet. Its sleeps were under 1% of the system calls in an execution trace.

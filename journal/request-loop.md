@@ -54,6 +54,44 @@ Three alternating pairs of whole waves gave 627, 491 and 542 thousand jobs an ho
 The wrong guess was that one delay inside the mount made a mutation take 10 ms under load against 6 alone. The profile of the whole machine is
 flat: the mount 26%, the benchmark 18%, the tunnel about 20%. No function of the mount has more than 1.1%.
 
+## On one machine of 32 cores
+
+The wave with 4 mounts and jobs that are not root leaves 38% of an otherwise idle virtual machine (Linux 6.18) idle. A `stat` of 8 leased components
+takes 2.6 ms, and a job spends 33 ms in the handlers of its 462 LOOKUPs, but about 150 ms waiting for them. `perf` has 18% of the busy time where a wake-up interrupts
+another CPU, and 7% in context switches. The guess was that requests queue because blocked handlers leave one reader.
+
+The mounts switched between the variants every 0.5 s in six waves at scale 0.5. Rates are medians of 12 to 17 intervals with a standard deviation of
+about 17, so a difference under 8 is noise. The reader counts are the minimum before a request, the minimum before a handler blocks, and the maximum.
+
+| Variant | Jobs/s | CPU per job, ms | Of that, the mounts |
+| --- | --: | --: | --: |
+| Readers 1, 1, 3, as before | 167 | 121 | 59 |
+| The same, with a timer slack of 20 µs | 166 | 126 | 60 |
+| The same, and `systemcall.Wait` yields four times before it sleeps | 158 | 123 | 59 |
+| The same, and a worker yields to the reader that it has woken | 161 | 125 | 59 |
+| The same, with 6 processors instead of 10 | 165 | 115 | 56 |
+| Readers 1, 3, 4; 2, 2, 3; 3, 3, 4 | 164; 164; 167 | 125; 121; 124 | 60; 60; 61 |
+| Readers 1, 1, 8; 4, 6, 8 | 164; 154 | 125; 141 | 63; 72 |
+| Readers 0, 3, 3: only a handler that blocks is replaced | 163 | 126 | 62 |
+| **Readers 2, 3, 4**, with that slack; with those yields | 179; 175 | 127; 117 | 62; 58 |
+| Readers 2, 3, 4, and each polls for 100 µs before it reads | 166 | 125 | 65 |
+| An unsafe bound: the kernel caches leased directories for 100 ms | 233 | 93 | 41 |
+
+So the guess explains about 6% at most. A request costs about 0.3 ms whatever the readers do, and only [fewer requests](fuse-requests.md#entries-behind-an-uncached-lookup) remove that.
+
+FUSE over io_uring has a queue for each CPU, and would spare those wake-ups. It needs the module parameter `fuse.enable_uring`, which is off by default and which we could not set, so it is neither built nor measured.
+
+### A single caller that computes
+
+A warm import of 9 Python packages, in ms, as medians of 5 in each of six runs:
+
+| tmpfs | Sealed, polling for 60 µs | For 310 µs | For 1 ms | Unsealed, 60 µs | 1 ms |
+| --- | --- | --- | --- | --- | --- |
+| 161, 122, 124, 177, 120, 141 | 349, 255, 321, 330, 260, 313 | 296, 253, 229, 259, 211, 264 | 298, 205, 226, 267, 206, 237 | 501, 333, 457, 430, 358, 410 | 395, 314, 357, 386, 326, 381 |
+
+On 5 cores of a machine with a load average above 100, the longest poll raised the sealed import from 198 to 233 ms. So the loop polls beyond 60 µs only while the machine has fewer
+runnable threads than the mount has CPUs. A sealed import still takes 1.7 times as long as a local one, because the caller must be woken for each of about 830 requests.
+
 ## Faults found by reading `fs/fuse`
 
 **INTERRUPT of a READ.** READ bypasses `ProtocolServer`, which therefore answered its INTERRUPT with `EAGAIN`. The kernel then queues the

@@ -50,7 +50,7 @@ mount point. Each figure is the median of 11 imports, in ms.
 
 By its path, the import takes twice as long as a local one, which misses the target of 1.5. The requests are at the design's minimum: 93 modules made 549 LOOKUPs, all
 of the root, and one OPEN, FLUSH and RELEASE each. The mount's handlers took about 20 ms of that, so most of the gap is the two wake-ups per request. The
-request loop stops polling for a caller that pauses for over 60 µs, as Python does. A longer poll was not tried. Without FLUSH, `close` would not end `fcntl` locks.
+request loop stops polling for a caller that pauses for over 60 µs, as Python does. A [longer poll](request-loop.md#a-single-caller-that-computes) later gave 1.7 times. Without FLUSH, `close` would not end `fcntl` locks.
 
 One run of `bench wave --user nobody --scale 0.25 --jobs 1500`, on 4 mounts and 18 cores beside other benchmarks, gave 425,000 jobs an hour and a p99 of 1.05 s.
 With `--sealed`, directly afterwards, it gave 513,000 and 0.76 s. The five further runs timed out, so this is no stable figure.

@@ -18,6 +18,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -80,7 +81,7 @@ func newDispatcher(fs *stoppableFileSystem, mountPoint string) (*dispatcher, err
 
 	fs.requests = requestloop.New(requestloop.Options{
 		Queue: d.device, AllocateBuffer: fs.gate.allocateBuffer, Serve: d.serveRequest, Logger: fs.options.Logger,
-		TryServe:     d.serveLeasedLookup,
+		TryServe: d.serveLeasedLookup, HasIdleCPU: procfs.HasIdleCPU,
 		MinReadBytes: requestHeaderBytes + namespacepb.MaxXattrValueLength,
 	})
 	return d, nil

@@ -36,21 +36,10 @@ func (i Instant) IsAfter(other Instant) bool {
 	return 0 < distance && distance <= minWrapDistance || distance < -minWrapDistance
 }
 
-var openLoadAverage = sync.OnceValues(func() (int, error) {
-	return unix.Open("/proc/loadavg", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-})
-
 // ReadInstant returns the present.
-func ReadInstant() (instant Instant) {
-	var buffer [128]byte
-	if descriptor, err := openLoadAverage(); err == nil {
-		length, _ := unix.Pread(descriptor, buffer[:], 0)
-		line := bytes.TrimSpace(buffer[:max(length, 0)])
-		lastID, _ := strconv.ParseUint(string(line[bytes.LastIndexByte(line, ' ')+1:]), 10, 32)
-		instant.LastID = ThreadID(lastID)
-	}
-	instant.Tick = ReadTick()
-	return instant
+func ReadInstant() Instant {
+	_, lastID := readLoadAverage()
+	return Instant{LastID: lastID, Tick: ReadTick()}
 }
 
 // ReadTick returns the present Instant.Tick.

@@ -2,8 +2,8 @@
 //
 // A worker is a goroutine that serves each request that it has read. It counts as a reader
 // while it waits for one. A handler may wait for a request that is still in the kernel's queue,
-// so a blocked handler always leaves a reader: the last reader starts another one before it
-// serves a request or, for a single caller, at most two stallTimeout later.
+// so a blocked handler always leaves a reader: a worker starts another one before it serves a
+// request if few remain or, for a single caller, at most two stallTimeout later.
 //
 // Waking a thread costs more than serving most requests (journal/request-loop.md).
 package requestloop
@@ -23,7 +23,11 @@ import (
 
 const (
 	// MaxReaderCount bounds the workers that wait for a request, but not those that serve one.
-	MaxReaderCount = 3
+	MaxReaderCount = 4
+	// One reader cannot keep up with concurrent callers. A worker therefore starts another before a request if fewer
+	// than minServingReaderCount remain, and before it blocks if fewer than minBlockingReaderCount do.
+	minServingReaderCount  = 2
+	minBlockingReaderCount = 3
 	// BufferedRequestBytes is the length from which a request occupies an input buffer until its reply.
 	BufferedRequestBytes = 128
 
@@ -40,7 +44,7 @@ type Queue interface {
 	IsReadable() bool
 }
 
-// Options configures a Loop. All fields but TryServe are required.
+// Options configures a Loop. All fields but TryServe and HasIdleCPU are required.
 type Options struct {
 	Queue Queue
 	// AllocateBuffer returns an input buffer for the largest WRITE. While it blocks, requests stay in the kernel.
@@ -51,7 +55,9 @@ type Options struct {
 	Serve func(Request)
 	// TryServe precedes Serve, and reports whether it has replied. It must not block, so its worker remains a reader.
 	TryServe func(Request) bool
-	Logger   *slog.Logger
+	// HasIdleCPU reports whether polling would take CPU time from no other thread.
+	HasIdleCPU func() bool
+	Logger     *slog.Logger
 }
 
 // Request is one message from the kernel.
@@ -103,10 +109,19 @@ func (l *Loop) Run() {
 	l.workers.Wait()
 }
 
-// EnsureReader starts a reader if there is none. A handler calls it before it blocks, so that
+// EnsureReader starts a reader if there are too few. A handler calls it before it blocks, so that
 // other requests need not wait for stallTimeout.
 func (l *Loop) EnsureReader() {
-	if !l.addReader(1) {
+	if l.caller.isAlone() {
+		l.startReader(1)
+	} else {
+		l.startReader(minBlockingReaderCount)
+	}
+}
+
+// startReader starts one reader, unless there are minCount.
+func (l *Loop) startReader(minCount int32) {
+	if !l.addReader(minCount) {
 		return
 	}
 	select {
@@ -147,7 +162,7 @@ func (l *Loop) runWorker() {
 		if buffer == nil && l.options.TryServe != nil && l.options.TryServe(request) {
 			l.finishRequest(request)
 			if isSerial && l.readerCount.Load() == 1 {
-				l.caller.pollQueue(l.options.Queue)
+				l.caller.pollQueue(l.options.Queue, l.options.HasIdleCPU)
 			}
 			continue
 		}
@@ -155,7 +170,7 @@ func (l *Loop) runWorker() {
 		if isSerial {
 			l.caller.watchForStall(l)
 		} else if !isForget(request) {
-			l.EnsureReader()
+			l.startReader(minServingReaderCount)
 		}
 		l.options.Serve(request)
 		if l.finishRequest(request); buffer != nil {
@@ -164,7 +179,7 @@ func (l *Loop) runWorker() {
 
 		switch {
 		case isSerial && l.addReader(1):
-			l.caller.pollQueue(l.options.Queue)
+			l.caller.pollQueue(l.options.Queue, l.options.HasIdleCPU)
 		case !isSerial && l.addReader(MaxReaderCount):
 		case !l.waitForWakeup():
 			return

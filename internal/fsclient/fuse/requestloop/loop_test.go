@@ -18,9 +18,14 @@ import (
 type fakeQueue struct {
 	requests  chan Request
 	pollCount atomic.Int64
+	// waiterCount counts the calls of Read in progress.
+	waiterCount atomic.Int64
+	hasIdleCPU  atomic.Bool
 }
 
 func (q *fakeQueue) Read(buffer []byte) (int, error) {
+	q.waiterCount.Add(1)
+	defer q.waiterCount.Add(-1)
 	request, isOpen := <-q.requests
 	if !isOpen {
 		return 0, syscall.ENODEV
@@ -54,7 +59,7 @@ func startLoop(t *testing.T, serve func(*Loop, Request)) *fakeQueue {
 	var loop *Loop
 	loop = New(Options{
 		Queue: queue, Logger: slog.Default(), AllocateBuffer: func() []byte { return make([]byte, 1024) },
-		Serve: func(request Request) { serve(loop, request) },
+		Serve: func(request Request) { serve(loop, request) }, HasIdleCPU: queue.hasIdleCPU.Load,
 	})
 	var running sync.WaitGroup
 	running.Go(loop.Run)
@@ -123,5 +128,35 @@ func TestOnlyAFastSingleCallerIsPolled(t *testing.T) {
 
 		queue.sendRequests(3, backoffRequestCount, shortInterval)
 		require.NotZero(t, queue.pollCount.Load(), "after the backoff")
+	})
+}
+
+func TestSlowSingleCallerIsPolledWhileACPUIsIdle(t *testing.T) {
+	const requestCount, interval = backoffRequestCount / 4, idlePollTimeout / 2
+	synctest.Test(t, func(t *testing.T) {
+		queue := startLoop(t, func(*Loop, Request) {})
+		countLaterPolls := func() int64 {
+			queue.sendRequests(1, requestCount, interval)
+			queue.pollCount.Store(0)
+			queue.sendRequests(1, requestCount, interval)
+			return queue.pollCount.Load()
+		}
+		queue.hasIdleCPU.Store(true)
+		require.Greater(t, countLaterPolls(), int64(requestCount))
+		queue.hasIdleCPU.Store(false)
+		require.Zero(t, countLaterPolls())
+	})
+}
+
+func TestBlockedHandlersOfConcurrentCallersLeaveSeveralReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := startLoop(t, func(loop *Loop, _ Request) {
+			loop.EnsureReader()
+			<-loop.Context().Done()
+		})
+		for thread := range uint32(2 * MaxReaderCount) {
+			queue.sendRequests(1+thread, 1, stallTimeout)
+		}
+		require.EqualValues(t, minBlockingReaderCount, queue.waiterCount.Load())
 	})
 }

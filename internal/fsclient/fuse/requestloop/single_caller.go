@@ -16,6 +16,8 @@ const (
 	minRunLength = 8
 	// pollTimeout is about what it costs to sleep and be woken in a virtual machine.
 	pollTimeout = 60 * time.Microsecond
+	// idlePollTimeout replaces it while a CPU is idle. It covers what an interpreter computes between two calls.
+	idlePollTimeout = time.Millisecond
 	// A poll that times out adds missPenalty, and any other subtracts 1. At maxPenalty the caller is slow or the
 	// CPUs are busy, and the next backoffRequestCount requests of the thread are served without polling.
 	missPenalty         = 2
@@ -48,9 +50,12 @@ func (c *singleCaller) recordRequest(request Request) (isSerial bool) {
 	case c.runLength.Load() < minRunLength:
 		c.runLength.Add(1)
 	}
-	return c.runLength.Load() >= minRunLength && len(request) <= maxSerialBytes &&
+	return c.isAlone() && len(request) <= maxSerialBytes &&
 		(header.Opcode != OpcodeRead || GetInput[fuse.ReadIn](request).Size <= maxSerialBytes)
 }
+
+// isAlone reports whether one thread has sent all recent requests.
+func (c *singleCaller) isAlone() bool { return c.runLength.Load() >= minRunLength }
 
 // watchForStall makes sure that l gets a reader once serial requests stop arriving.
 func (c *singleCaller) watchForStall(l *Loop) {
@@ -67,12 +72,19 @@ func (c *singleCaller) watchForStall(l *Loop) {
 	}()
 }
 
-// pollQueue returns when queue is readable, or after pollTimeout.
-func (c *singleCaller) pollQueue(queue Queue) {
+// pollUntilReadable reports whether queue has become readable within timeout.
+func pollUntilReadable(queue Queue, timeout time.Duration) bool {
 	isReadable := queue.IsReadable()
-	for start := time.Now(); !isReadable && time.Since(start) < pollTimeout; {
+	for start := time.Now(); !isReadable && time.Since(start) < timeout; {
 		isReadable = queue.IsReadable()
 	}
+	return isReadable
+}
+
+// pollQueue returns when queue is readable, or after a timeout. hasIdleCPU may be nil.
+func (c *singleCaller) pollQueue(queue Queue, hasIdleCPU func() bool) {
+	isReadable := pollUntilReadable(queue, pollTimeout) ||
+		hasIdleCPU != nil && hasIdleCPU() && pollUntilReadable(queue, idlePollTimeout-pollTimeout)
 	if isReadable {
 		c.penalty.Store(max(c.penalty.Load()-1, 0))
 	} else if c.penalty.Add(missPenalty) >= maxPenalty {
