@@ -12,13 +12,12 @@ import (
 
 // checkPath returns an error unless the path of the writer's segment still leads to the writer's file.
 func (files *segmentFiles) checkPath(writer *segmentWriter) error {
-	opened, openedErr := writer.file.Stat()
-	named, namedErr := files.fs.Stat(files.getPath(writer.id))
-	if err := errors.Join(openedErr, namedErr); err != nil {
+	named, err := files.fs.Stat(writer.path)
+	if err != nil {
 		return fmt.Errorf("find segment %d after writing it: %w", writer.id, err)
 	}
-	if getInodeNumber(opened) != getInodeNumber(named) {
-		return fmt.Errorf("another file has replaced %q", files.getPath(writer.id))
+	if writer.inodeNumber != getInodeNumber(named) {
+		return fmt.Errorf("another file has replaced %q", writer.path)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,7 +17,12 @@ const (
 	maxSegmentBytes = 128 << 20
 	// minSegmentCount keeps the reserve a small part of a small disk.
 	minSegmentCount = 64
+	// No disk takes half of ampleSpaceBytes within ampleSpaceLifetime, so puts need no statfs for that long.
+	ampleSpaceBytes    = 8 << 30
+	ampleSpaceLifetime = 50 * time.Millisecond
 )
+
+var processStartTime = time.Now()
 
 // spaceLimits divides the disk between puts and the reserve.
 type spaceLimits struct {
@@ -104,7 +110,16 @@ func (store *Store) getAvailableBytes(usedBytes int64) (int64, error) {
 
 // checkSpace refuses a put if the pending records would enter the reserve.
 func (store *Store) checkSpace(pendingBytes int64) error {
-	availableBytes, err := store.getAvailableBytes(store.index.getTotal().getAllocatedBytes())
+	usedBytes := store.index.getTotal().getAllocatedBytes()
+	capacityLeftBytes := store.space.capacityBytes - store.space.reserveBytes - usedBytes
+	if time.Since(processStartTime) < time.Duration(store.ampleSpaceDeadline.Load()) &&
+		pendingBytes <= min(capacityLeftBytes, ampleSpaceBytes/2) {
+		return nil
+	}
+	availableBytes, err := store.getAvailableBytes(usedBytes)
+	if err == nil && availableBytes >= ampleSpaceBytes {
+		store.ampleSpaceDeadline.Store(int64(time.Since(processStartTime) + ampleSpaceLifetime))
+	}
 	if err == nil && pendingBytes > availableBytes {
 		return fserr.New(fserr.NoSpace, "block store %q has %d bytes available and %d bytes of puts in progress",
 			store.options.Directory, availableBytes, pendingBytes)

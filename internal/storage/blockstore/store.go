@@ -104,6 +104,8 @@ type Store struct {
 
 	// pendingBytes counts admitted records that are not yet in the index.
 	pendingBytes atomic.Int64
+	// ampleSpaceDeadline is a time.Duration since processStartTime; see checkSpace.
+	ampleSpaceDeadline atomic.Int64
 	// uncheckpointedBytes counts the records that recovery would replay.
 	uncheckpointedBytes atomic.Int64
 	rebuildCount        atomic.Int64

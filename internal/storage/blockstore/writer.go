@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,6 +37,9 @@ type segmentWriter struct {
 	id   segmentID
 	file vfs.File
 	mode writeMode
+	// path and inodeNumber identify the file at its creation.
+	path        string
+	inodeNumber uint64
 	// size is the end of the durable records; size <= paddedSize.
 	size, paddedSize int64
 	// chunk is the content of the file from chunkOffset, a multiple of pageSize,
@@ -53,11 +57,16 @@ func createSegment(files *segmentFiles, mode writeMode, buffer []byte) (*segment
 	if err != nil {
 		return nil, err
 	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close(), files.fs.Remove(files.getPath(id)))
+	}
 	if mode == writeDirect && !enableDirectIO(file) {
 		mode = writeCached
 	}
 	return &segmentWriter{
 		id: id, file: file, mode: mode, size: segmentHeaderSize, chunk: append(buffer[:0], encodeSegmentHeader()...),
+		path: files.getPath(id), inodeNumber: getInodeNumber(info),
 	}, nil
 }
 
