@@ -112,6 +112,14 @@ func (fs *fileSystem) canOutlastMove(thread threadID, name string) bool {
 		fs.moves.canRestartWalk(thread, call)
 }
 
+// finishWalkAt runs after a LOOKUP that has found no directory. The kernel looks a name up again after a failed
+// revalidation, so the walk continues at the name of a renamed directory.
+func (fs *fileSystem) finishWalkAt(thread threadID, at dentryKey) {
+	if fs.moves.restartedCalls.size.Load() > 0 && fs.moves.findMove(at) == nil && fs.directoryNodes.get(at) == nil {
+		fs.moves.finishWalk(thread)
+	}
+}
+
 // findMoveDuringLookup returns the move that has changed the name of a LOOKUP, and the dentry key that its caller
 // meant, or nil. Older kernels copy the name from the dentry only when the mount reads the request.
 // The dentry key is zero if the caller may have meant either name.

@@ -56,10 +56,8 @@ func (fs *fileSystem) lookUpName(
 	if status, isAnswered := fs.moveDisplacedDirectory(ctx, header, at, read.state, err, out); isAnswered {
 		return status
 	}
-	// The kernel looks a name up again after a failed revalidation, so the walk continues at a renamed directory.
-	if (err != nil || read.state.Attributes.GetType() == syscall.S_IFREG) && fs.moves.findMove(at) == nil &&
-		fs.directoryNodes.get(at) == nil {
-		fs.moves.finishWalk(ctx.thread)
+	if err != nil || read.state.Attributes.GetType() == syscall.S_IFREG {
+		fs.finishWalkAt(ctx.thread, at)
 	}
 	switch {
 	case err == nil && read.state.IsDirectory():
@@ -76,16 +74,16 @@ func (fs *fileSystem) lookUpName(
 	}
 	state := read.state
 	var call systemcall.Call
-	if fileType := state.Attributes.GetType(); fileType != syscall.S_IFDIR && fileType != syscall.S_IFLNK {
+	switch fileType := state.Attributes.GetType(); fileType {
+	case syscall.S_IFDIR:
+	case syscall.S_IFLNK:
+		at.parent.recordUse(classifyUse(fs.getCall(ctx.thread, descent, at), fileType))
+	default:
 		call = fs.getCall(ctx.thread, descent, at)
+		at.parent.recordUse(classifyUse(call, fileType))
 		if fileType != syscall.S_IFREG {
 			caller = fs.getCaller(header) // For checkSpecialFileLookup.
 		}
-	}
-	if state.Attributes.GetType() == syscall.S_IFLNK {
-		at.parent.recordUse(classifyUse(fs.getCall(ctx.thread, descent, at), syscall.S_IFLNK))
-	} else if !state.IsDirectory() {
-		at.parent.recordUse(classifyUse(call, state.Attributes.GetType()))
 	}
 	if call.IsLink() {
 		fs.refreshHelperDirectory(ctx)
