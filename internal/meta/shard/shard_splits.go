@@ -23,7 +23,7 @@ func (r *replica) runSplitSource(ctx context.Context, term uint64, runtime syste
 		Logger: options.Logger.With("shard", r.group.GetID(), "term", term),
 	})
 	r.splitSource.Store(source)
-	defer r.splitSource.Store(nil)
+	defer r.splitSource.CompareAndSwap(source, nil)
 	source.Run(ctx)
 }
 

@@ -6,6 +6,7 @@
 package shardleader
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,9 +26,10 @@ type Replica struct {
 	// servingLeases is not nil while a Leader of this replica may grant leases.
 	servingLeases atomic.Pointer[lease.Leader]
 	// These serve the shard's splits.
-	period        atomic.Pointer[servicePeriod]
-	isDraining    atomic.Bool
-	writeObserver atomic.Pointer[func([]byte)]
+	period atomic.Pointer[servicePeriod]
+	// Each attempt at a split undoes only its own changes of these, so the attempts of two terms may overlap.
+	drainCount     atomic.Int32
+	writeObservers sync.Map // of *func([]byte)
 }
 
 // NewReplica returns a replica that is not loaded. readMonotonicClock must be that of its leaders' Runtime.

@@ -65,14 +65,17 @@ func (l *Leader) CheckOwnership(inode ids.Inode) error {
 	return namespace.CheckOwnership(l.replica.GetShardRecord(), inode)
 }
 
-// SetDraining makes the replica's leaders refuse the first intent of each transaction, so that a freeze can apply.
-func (r *Replica) SetDraining(isDraining bool) { r.isDraining.Store(isDraining) }
+// StartDrain makes the replica's leaders refuse the first intent of each transaction, so that a freeze can apply.
+func (r *Replica) StartDrain() (stop func()) {
+	r.drainCount.Add(1)
+	return func() { r.drainCount.Add(-1) }
+}
 
 // refuseIntent returns nil unless command would place the first intent of a transaction on a draining shard. A
 // wait instead of the refusal could block a transaction that has intents here.
 func (r *Replica) refuseIntent(command *shardpb.Command) *namespace.Result {
 	switch prepare := command.GetPrepare(); {
-	case !r.isDraining.Load():
+	case r.drainCount.Load() == 0:
 		return nil
 	case command.GetMutation().GetStaging() != nil:
 		return &namespace.Result{MustRestart: true}
@@ -89,14 +92,15 @@ func (r *Replica) ShortenLeases() (isComplete bool) {
 	return leases == nil || leases.PrepareTransfer()
 }
 
-// SetWriteObserver makes observe, unless it is nil, receive the argument of each further ObserveWrites.
-func (r *Replica) SetWriteObserver(observe func(batchRepresentation []byte)) {
-	r.writeObserver.Store(&observe)
+// AddWriteObserver makes observe receive the argument of each further ObserveWrites.
+func (r *Replica) AddWriteObserver(observe func(batchRepresentation []byte)) (remove func()) {
+	r.writeObservers.Store(&observe, nil)
+	return func() { r.writeObservers.Delete(&observe) }
 }
 
 // ObserveWrites implements statestore.WriteObserver.
 func (r *Replica) ObserveWrites(batchRepresentation []byte) {
-	if observe := r.writeObserver.Load(); observe != nil && *observe != nil {
-		(*observe)(batchRepresentation)
+	for observe := range r.writeObservers.Range {
+		(*observe.(*func([]byte)))(batchRepresentation)
 	}
 }

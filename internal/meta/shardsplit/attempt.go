@@ -43,8 +43,8 @@ func (s *Source) runAttempt(ctx context.Context, plan *controlpb.ShardSplit) err
 	}
 	split.Attempt = begun.SplitAttempt
 	a := &attempt{Source: s, copier: newCopier(s.options, split), number: split.Attempt}
-	s.options.Replica.SetWriteObserver(a.changes.recordBatch)
-	defer s.options.Replica.SetWriteObserver(nil)
+	removeObserver := s.options.Replica.AddWriteObserver(a.changes.recordBatch)
+	defer removeObserver()
 	for isComplete := false; !isComplete; {
 		a.reportState("copying")
 		if isComplete, err = a.sendNextPage(ctx); err != nil {
@@ -88,8 +88,9 @@ func (a *attempt) freezeWhenReady(ctx context.Context) error {
 			err = errors.New("long leases have not expired")
 		default:
 			if err = a.options.Cluster.CheckCommit(ctx); err == nil {
-				if err = a.drainAndFreeze(ctx); a.options.Replica.GetShardRecord().IsFrozen() {
-					return nil
+				// After an error, the record may show a freeze before the writes of its batch are observed.
+				if err = a.drainAndFreeze(ctx); err == nil || a.options.Replica.GetShardRecord().IsFrozen() {
+					return err
 				}
 				nextDrain = runtime.ReadMonotonicClock() + drainPause
 			}
@@ -103,8 +104,8 @@ func (a *attempt) freezeWhenReady(ctx context.Context) error {
 
 func (a *attempt) drainAndFreeze(ctx context.Context) error {
 	replica, runtime := a.options.Replica, a.options.Runtime
-	replica.SetDraining(true)
-	defer replica.SetDraining(false)
+	stopDrain := replica.StartDrain()
+	defer stopDrain()
 	freeze := &shardpb.SplitCommand{Attempt: a.number, Step: &shardpb.SplitCommand_Freeze{Freeze: true}}
 	for deadline := runtime.ReadMonotonicClock() + drainTimeout; runtime.ReadMonotonicClock() < deadline; {
 		if len(replica.ListIntents()) == 0 {

@@ -101,6 +101,7 @@ func (r *replica) inviteMembers() {
 		if !r.hasActiveReplicaOn(ids.NodeID(member.Node)) {
 			r.node.outbox.addNotice(r.node.resolveAddress(ids.NodeID(member.Node), member.Address), &multiraftpb.Notice{
 				Kind: multiraftpb.Notice_KIND_INVITATION, Group: uint32(r.group.id), Node: member.Node,
+				FirstMembership: r.getFirstMembership(member),
 			})
 		}
 	}
@@ -239,6 +240,7 @@ func (node *Node) acceptInvitation(envelope *multiraftpb.Envelope, notice *multi
 	if !node.adoptIdentity(envelope, notice.Node) {
 		return
 	}
+	node.createFirstReplica(ids.GroupID(notice.Group), notice.FirstMembership)
 	g := node.getOrCreateGroup(ids.GroupID(notice.Group))
 	if r := g.replica; r != nil && r.suspicion != notSuspected && !r.isVerified {
 		// The leader names the current voters, of which the replica may know none.

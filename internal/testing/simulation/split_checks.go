@@ -126,8 +126,15 @@ func readCopiedKeys(batch *pebble.Batch, group ids.GroupID, split *shardpb.Sourc
 func (g *shardGrowth) checkImportedKeys(batch *pebble.Batch, target ids.GroupID, request *shardpb.ImportRequest) {
 	expected := g.frozenKeys[[2]uint64{request.Attempt, uint64(target)}]
 	actual := readCopiedKeys(batch, target, request.SourceRecord.Split)
-	g.world.Requiref(maps.Equal(actual, expected), "the %d keys of shard %d differ from the %d of its frozen source",
-		len(actual), target, len(expected))
+	var differing []string
+	for _, key := range slices.Concat(slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected))) {
+		value, isPresent := actual[key]
+		if expectedValue, isExpected := expected[key]; isPresent != isExpected || value != expectedValue {
+			differing = append(differing, key)
+		}
+	}
+	g.world.Requiref(len(differing) == 0, "the %d keys of shard %d differ from the %d of its frozen source: %q",
+		len(actual), target, len(expected), differing)
 }
 
 // countIdleShards returns the number of shards that serve, and have no step of a split left.

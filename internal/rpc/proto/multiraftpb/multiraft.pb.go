@@ -147,9 +147,11 @@ func (x *Entry) GetData() []byte {
 
 // Member is a node that should host a replica of a group.
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Node    uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// From format 7, in the first membership of a group that a split creates: the disk that may create the first replica.
+	FirstDiskId   uint64 `protobuf:"fixed64,70,opt,name=first_disk_id,json=firstDiskId,proto3" json:"first_disk_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *Member) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Member) GetFirstDiskId() uint64 {
+	if x != nil {
+		return x.FirstDiskId
+	}
+	return 0
 }
 
 // Membership is the desired placement of a group.
@@ -1012,15 +1021,17 @@ func (x *Message) GetEntries() []*Entry {
 
 // Notice manages the existence of replicas, outside of Raft.
 type Notice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Notice_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=multiraftpb.Notice_Kind" json:"kind,omitempty"`
-	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Node          uint32                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	LogTerm       uint64                 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Kind      Notice_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=multiraftpb.Notice_Kind" json:"kind,omitempty"`
+	Group     uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Node      uint32                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	LogTerm   uint64                 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index     uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	// From format 7, in an invitation: the group's first membership, while the receiver's first replica is a voter.
+	FirstMembership *Membership `protobuf:"bytes,70,opt,name=first_membership,json=firstMembership,proto3" json:"first_membership,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Notice) Reset() {
@@ -1093,6 +1104,13 @@ func (x *Notice) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *Notice) GetFirstMembership() *Membership {
+	if x != nil {
+		return x.FirstMembership
+	}
+	return nil
 }
 
 // ReplicaPosition is the term of a replica and the end of its log.
@@ -2261,10 +2279,11 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"6\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"Z\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"U\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\"\n" +
+	"\rfirst_disk_id\x18F \x01(\x06R\vfirstDiskId\"U\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
@@ -2344,7 +2363,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\v \x01(\fR\acontext\x12,\n" +
-	"\aentries\x18\f \x03(\v2\x12.multiraftpb.EntryR\aentries\"\x8c\x02\n" +
+	"\aentries\x18\f \x03(\v2\x12.multiraftpb.EntryR\aentries\"\xd0\x02\n" +
 	"\x06Notice\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.multiraftpb.Notice.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -2352,7 +2371,8 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12\x19\n" +
 	"\blog_term\x18\x05 \x01(\x04R\alogTerm\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"Z\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x12B\n" +
+	"\x10first_membership\x18F \x01(\v2\x17.multiraftpb.MembershipR\x0ffirstMembership\"Z\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fKIND_INVITATION\x10\x01\x12\x15\n" +
@@ -2523,25 +2543,26 @@ var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	9,  // 10: multiraftpb.LogRecord.peers:type_name -> multiraftpb.PeerProgress
 	1,  // 11: multiraftpb.Message.entries:type_name -> multiraftpb.Entry
 	0,  // 12: multiraftpb.Notice.kind:type_name -> multiraftpb.Notice.Kind
-	6,  // 13: multiraftpb.ProbeReply.bootstrap:type_name -> multiraftpb.Bootstrap
-	14, // 14: multiraftpb.ProbeReply.positions:type_name -> multiraftpb.ReplicaPosition
-	8,  // 15: multiraftpb.Envelope.boots:type_name -> multiraftpb.Boot
-	12, // 16: multiraftpb.Envelope.messages:type_name -> multiraftpb.Message
-	13, // 17: multiraftpb.Envelope.notices:type_name -> multiraftpb.Notice
-	15, // 18: multiraftpb.Envelope.probe_reply:type_name -> multiraftpb.ProbeReply
-	16, // 19: multiraftpb.Envelope.read_queries:type_name -> multiraftpb.ReadRound
-	16, // 20: multiraftpb.Envelope.read_confirmations:type_name -> multiraftpb.ReadRound
-	17, // 21: multiraftpb.SnapshotPage.envelope:type_name -> multiraftpb.Envelope
-	5,  // 22: multiraftpb.SnapshotPage.configuration:type_name -> multiraftpb.Configuration
-	21, // 23: multiraftpb.ReadQuorum.voters:type_name -> multiraftpb.Voter
-	21, // 24: multiraftpb.GetTermResponse.voter:type_name -> multiraftpb.Voter
-	29, // 25: multiraftpb.DescribeWaitResponse.member_ids:type_name -> multiraftpb.DescribeWaitResponse.MemberIdsEntry
-	3,  // 26: multiraftpb.Bootstrap.Group.membership:type_name -> multiraftpb.Membership
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	3,  // 13: multiraftpb.Notice.first_membership:type_name -> multiraftpb.Membership
+	6,  // 14: multiraftpb.ProbeReply.bootstrap:type_name -> multiraftpb.Bootstrap
+	14, // 15: multiraftpb.ProbeReply.positions:type_name -> multiraftpb.ReplicaPosition
+	8,  // 16: multiraftpb.Envelope.boots:type_name -> multiraftpb.Boot
+	12, // 17: multiraftpb.Envelope.messages:type_name -> multiraftpb.Message
+	13, // 18: multiraftpb.Envelope.notices:type_name -> multiraftpb.Notice
+	15, // 19: multiraftpb.Envelope.probe_reply:type_name -> multiraftpb.ProbeReply
+	16, // 20: multiraftpb.Envelope.read_queries:type_name -> multiraftpb.ReadRound
+	16, // 21: multiraftpb.Envelope.read_confirmations:type_name -> multiraftpb.ReadRound
+	17, // 22: multiraftpb.SnapshotPage.envelope:type_name -> multiraftpb.Envelope
+	5,  // 23: multiraftpb.SnapshotPage.configuration:type_name -> multiraftpb.Configuration
+	21, // 24: multiraftpb.ReadQuorum.voters:type_name -> multiraftpb.Voter
+	21, // 25: multiraftpb.GetTermResponse.voter:type_name -> multiraftpb.Voter
+	29, // 26: multiraftpb.DescribeWaitResponse.member_ids:type_name -> multiraftpb.DescribeWaitResponse.MemberIdsEntry
+	3,  // 27: multiraftpb.Bootstrap.Group.membership:type_name -> multiraftpb.Membership
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_multiraftpb_multiraft_proto_init() }

@@ -51,6 +51,7 @@ func (m *Member) CloneVT() *Member {
 	r := new(Member)
 	r.Node = m.Node
 	r.Address = m.Address
+	r.FirstDiskId = m.FirstDiskId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -369,6 +370,7 @@ func (m *Notice) CloneVT() *Notice {
 	r.ReplicaId = m.ReplicaId
 	r.LogTerm = m.LogTerm
 	r.Index = m.Index
+	r.FirstMembership = m.FirstMembership.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -800,6 +802,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.Address != that.Address {
+		return false
+	}
+	if this.FirstDiskId != that.FirstDiskId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1310,6 +1315,9 @@ func (this *Notice) EqualVT(that *Notice) bool {
 		return false
 	}
 	if this.Index != that.Index {
+		return false
+	}
+	if !this.FirstMembership.EqualVT(that.FirstMembership) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2007,6 +2015,14 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstDiskId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstDiskId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
 	}
 	if len(m.Address) > 0 {
 		i -= len(m.Address)
@@ -2823,6 +2839,18 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstMembership != nil {
+		size, err := m.FirstMembership.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
@@ -3935,6 +3963,9 @@ func (m *Member) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FirstDiskId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4268,6 +4299,10 @@ func (m *Notice) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.FirstMembership != nil {
+		l = m.FirstMembership.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4906,6 +4941,16 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Address = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstDiskId", wireType)
+			}
+			m.FirstDiskId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstDiskId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6921,6 +6966,42 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstMembership", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FirstMembership == nil {
+				m.FirstMembership = &Membership{}
+			}
+			if err := m.FirstMembership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
