@@ -30,8 +30,8 @@ That costs nothing, because growth must stop the clients anyway.
 | Nodes route by inode, and redirect | An error for a stale map | Only the lease cache of a client had to change |
 
 The simulator detects three injected bugs: unrecorded writes during the copy, no ownership check, and no check of the shard count.
-Hundreds of seeds found two real ones. The target's first leader invited a node that had not yet seen the plan, which made that node a learner,
-so one lost disk cost the majority. An invitation now lets it create its first replica. And where two terms' leaders overlap, as they
+Hundreds of seeds found two real ones. A node that missed the plan could join the target only as a learner, so one lost disk
+cost the majority. Its peers' notices now let it create its first replica, once per disk. And where two terms' leaders overlap, as they
 do only in the simulator, the older one's end stopped the recording of the newer one's writes.
 
 With 1.1 million files in one shard and 16,000 creates/s, three splits took 22 s on a busy machine, and a wave's longest call 0.65 s.

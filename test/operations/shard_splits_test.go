@@ -87,6 +87,20 @@ func TestSplitsKeepLocksOpenFilesAndWriters(t *testing.T) {
 	f.requireHealthy()
 }
 
+func TestBackupsAndSnapshotsSucceedDuringGrowth(t *testing.T) {
+	f := startFixtureWithShards(t, 1)
+	writeFiles(t, f.Connect(t), "/data", 3)
+	results := make(chan testcluster.Result, 1)
+	go func() { results <- f.RunCommand("shard", "grow", "--count", "5") }()
+	for index := 0; len(results) == 0; index++ {
+		_, id := f.createBackup()
+		f.RequireCommand("snapshot", "create", "/data", fmt.Sprint("number", index))
+		f.RequireCommand("backup", "release", id)
+	}
+	require.Zero(t, (<-results).ExitCode)
+	f.requireHealthy()
+}
+
 func TestSplitKeepsCodedBlocksOfDeletedSnapshotTrees(t *testing.T) {
 	t.Parallel()
 	f := fixture{testcluster.Start(t, testcluster.Options{

@@ -107,13 +107,23 @@ func (c *Client) ReadBetweenSplits(ctx context.Context, name string, read func()
 	})
 }
 
+// OpenSessionDeferringSplits is OpenSession for a session during which no split begins.
+func (c *Client) OpenSessionDeferringSplits(ctx context.Context, name string) (*Session, error) {
+	current, err := c.RefreshMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	excludesSplits := current.Record().GetClusterVersion() >= version.Format7
+	return c.openSession(ctx, &Session{name: name, excludesSplits: excludesSplits})
+}
+
 func (c *Client) deferNewSplits(ctx context.Context, name string, run func() error) error {
 	current, err := c.RefreshMap(ctx)
 	if err != nil {
 		return err
 	}
 	if current.Record().GetClusterVersion() >= version.Format7 {
-		session, err := c.openSession(ctx, &Session{name: name, excludesSplits: true})
+		session, err := c.OpenSessionDeferringSplits(ctx, name)
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
@@ -79,7 +80,9 @@ func (s *Store) useCut(ctx context.Context, use func(*Cut) error) error {
 			err = use(cut)
 			cut.Close()
 		}
-		if !isRetryable(err) || ctx.Err() != nil || attempt == maxAttemptCount {
+		if errors.Is(err, controlclient.ErrShardSplit) && ctx.Err() == nil {
+			attempt-- // The splits are finite, and a longer delay would meet more of them.
+		} else if !isRetryable(err) || ctx.Err() != nil || attempt == maxAttemptCount {
 			return err
 		}
 	}

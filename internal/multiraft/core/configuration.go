@@ -69,7 +69,9 @@ func setMembership(configuration *multiraftpb.Configuration, membership *multira
 	if configuration.Membership != nil && membership.Version <= configuration.Membership.Version {
 		return
 	}
-	configuration.Membership = membership
+	if configuration.Membership = membership; membership.Members[0].FirstDiskId != 0 {
+		configuration.FirstMembership = membership.CloneVT()
+	}
 	for _, peer := range configuration.Replicas {
 		if member := findMember(configuration, getNodeOf(peer.Id)); member != nil {
 			peer.Address = member.Address

@@ -33,29 +33,34 @@ func (node *Node) CreateGroup(creation GroupCreation) error {
 }
 
 // makeFirstReplicaID differs between groups, so that the terms of others never confirm a read of group.
-func makeFirstReplicaID(group ids.GroupID, member *multiraftpb.Member) uint64 {
-	return makeReplicaID(ids.NodeID(member.Node), uint32(group)<<1)
+func makeFirstReplicaID(group ids.GroupID, node ids.NodeID) uint64 {
+	return makeReplicaID(node, uint32(group)<<1)
 }
 
-// getFirstMembership returns nil unless member may still have to create its first replica. An invitation can precede
-// its CreateGroup, and a replica with a new id would leave the group one voter short until its promotion.
-func (r *replica) getFirstMembership(member *multiraftpb.Member) *multiraftpb.Membership {
-	if member.FirstDiskId == 0 || findReplica(r.configuration, makeFirstReplicaID(r.group.id, member)) == nil {
+// getFirstMembership returns nil unless peer may still have to create its first replica, because it has missed
+// CreateGroup so far. With a new replica id it could not vote until a leader has promoted it.
+func (r *replica) getFirstMembership(peer ids.NodeID) *multiraftpb.Membership {
+	if findReplica(r.configuration, makeFirstReplicaID(r.group.id, peer)) == nil {
 		return nil
 	}
-	return r.configuration.Membership
+	return r.configuration.FirstMembership
 }
 
+// createFirstReplica does nothing if membership is nil.
 func (node *Node) createFirstReplica(group ids.GroupID, membership *multiraftpb.Membership) {
-	index := slices.IndexFunc(membership.GetMembers(), func(member *multiraftpb.Member) bool {
+	isNamed := slices.ContainsFunc(membership.GetMembers(), func(member *multiraftpb.Member) bool {
 		return ids.NodeID(member.Node) == node.GetID() && member.FirstDiskId == node.GetDiskID()
 	})
-	if index < 0 || node.groups[group] != nil {
+	if !isNamed || node.groups[group] != nil || slices.Contains(node.identity.CreatedGroups, uint32(group)) {
 		return
 	}
-	makeID := func(member *multiraftpb.Member) uint64 { return makeFirstReplicaID(group, member) }
+	// A deleted replica leaves no record, and an outdated peer must not bring it back.
+	node.updateIdentity(func(identity *multiraftpb.Identity) {
+		identity.CreatedGroups = append(identity.CreatedGroups, uint32(group))
+	})
+	makeID := func(member *multiraftpb.Member) uint64 { return makeFirstReplicaID(group, ids.NodeID(member.Node)) }
 	g := node.getOrCreateGroup(group)
-	g.createReplica(makeID(membership.Members[index]), 0, makeFirstEntries(membership, makeID))
+	g.createReplica(makeFirstReplicaID(group, node.GetID()), 0, makeFirstEntries(membership, makeID))
 	// An undetected rollback may have taken an earlier creation, so the replica starts like a recovered one.
 	g.replica.verification = verification{floor: new(logPosition)}
 	if g.replica.applier.isDue = true; node.boot.suspicion == suspectedTorn {

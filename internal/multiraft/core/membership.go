@@ -101,7 +101,7 @@ func (r *replica) inviteMembers() {
 		if !r.hasActiveReplicaOn(ids.NodeID(member.Node)) {
 			r.node.outbox.addNotice(r.node.resolveAddress(ids.NodeID(member.Node), member.Address), &multiraftpb.Notice{
 				Kind: multiraftpb.Notice_KIND_INVITATION, Group: uint32(r.group.id), Node: member.Node,
-				FirstMembership: r.getFirstMembership(member),
+				FirstMembership: r.getFirstMembership(ids.NodeID(member.Node)),
 			})
 		}
 	}
@@ -184,11 +184,11 @@ func (r *replica) planRemoval() []byte {
 	return nil
 }
 
-func (r *replica) announceTo(address string) {
-	r.node.outbox.addNotice(address, &multiraftpb.Notice{
-		Kind: multiraftpb.Notice_KIND_ANNOUNCEMENT, Group: uint32(r.group.id), ReplicaId: r.id,
-	})
+func (r *replica) makeAnnouncement() *multiraftpb.Notice {
+	return &multiraftpb.Notice{Kind: multiraftpb.Notice_KIND_ANNOUNCEMENT, Group: uint32(r.group.id), ReplicaId: r.id}
 }
+
+func (r *replica) announceTo(address string) { r.node.outbox.addNotice(address, r.makeAnnouncement()) }
 
 // announceToPeers lets a replica without a leader learn that it was removed.
 func (r *replica) announceToPeers() {
@@ -199,12 +199,15 @@ func (r *replica) announceToPeers() {
 	}
 	for _, peer := range r.configuration.Replicas {
 		if getNodeOf(peer.Id) != getNodeOf(r.id) {
-			r.announceTo(r.getAddress(peer.Id))
+			notice := r.makeAnnouncement()
+			notice.FirstMembership = r.getFirstMembership(getNodeOf(peer.Id))
+			r.node.outbox.addNotice(r.getAddress(peer.Id), notice)
 		}
 	}
 }
 
 func (node *Node) receiveNotice(envelope *multiraftpb.Envelope, notice *multiraftpb.Notice) {
+	node.createFirstReplica(ids.GroupID(notice.Group), notice.FirstMembership)
 	r := node.getReplica(ids.GroupID(notice.Group))
 	switch {
 	case notice.Kind == multiraftpb.Notice_KIND_INVITATION:
@@ -240,7 +243,6 @@ func (node *Node) acceptInvitation(envelope *multiraftpb.Envelope, notice *multi
 	if !node.adoptIdentity(envelope, notice.Node) {
 		return
 	}
-	node.createFirstReplica(ids.GroupID(notice.Group), notice.FirstMembership)
 	g := node.getOrCreateGroup(ids.GroupID(notice.Group))
 	if r := g.replica; r != nil && r.suspicion != notSuspected && !r.isVerified {
 		// The leader names the current voters, of which the replica may know none.

@@ -157,6 +157,9 @@ func (l shardSet) Count() int { return l.count }
 
 func (l shardSet) ForEach(ctx context.Context, step func(context.Context, ids.GroupID) error) error {
 	s, errs := l.scenario, make([]error, l.count)
+	if s.growth != nil && s.growth.getLatestLayout().Split != nil && s.world.DrawChance(0.5) {
+		s.world.Sleep(s.world.DrawDuration(0, 2*time.Second)) // The split may end meanwhile.
+	}
 	s.world.RunAll(len(errs), func(index int) { errs[index] = step(ctx, ids.GroupID(index+1)) })
 	if err := errors.Join(errs...); err != nil || s.growth == nil || s.hasGrowthBug(bugUncheckedShardCount) {
 		return err

@@ -57,7 +57,7 @@ func Create(ctx context.Context, client *controlclient.Client, output Output) (S
 		// A leader of release 0.3.0 answers Invalid, and accepts a cut at any time.
 		return Summary{}, err
 	}
-	session, err := client.OpenSession(ctx, client.Endpoint().Identity.Name)
+	session, err := client.OpenSessionDeferringSplits(ctx, client.Endpoint().Identity.Name)
 	if err != nil {
 		return Summary{}, err
 	}

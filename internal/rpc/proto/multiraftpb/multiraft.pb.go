@@ -333,8 +333,10 @@ type Configuration struct {
 	TermStarts []*Entry `protobuf:"bytes,3,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	// The voter that the last change removed, or 0. A majority may not know yet that the change is committed.
 	LastRemovedId uint64 `protobuf:"varint,4,opt,name=last_removed_id,json=lastRemovedId,proto3" json:"last_removed_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From format 7: the first membership of a group that a split has created.
+	FirstMembership *Membership `protobuf:"bytes,70,opt,name=first_membership,json=firstMembership,proto3" json:"first_membership,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -393,6 +395,13 @@ func (x *Configuration) GetLastRemovedId() uint64 {
 		return x.LastRemovedId
 	}
 	return 0
+}
+
+func (x *Configuration) GetFirstMembership() *Membership {
+	if x != nil {
+		return x.FirstMembership
+	}
+	return nil
 }
 
 // Bootstrap is the first initial member's decision to create a cluster.
@@ -469,7 +478,9 @@ type Identity struct {
 	// Above that of every earlier start of the node, as far as the log and the high-water mark show.
 	StartCount uint64 `protobuf:"varint,8,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	// The first and the latest boots that wrote to this log, oldest first.
-	Boots         []*Boot `protobuf:"bytes,9,rep,name=boots,proto3" json:"boots,omitempty"`
+	Boots []*Boot `protobuf:"bytes,9,rep,name=boots,proto3" json:"boots,omitempty"`
+	// From format 7: the groups of splits whose first replica this disk has created. None is created twice.
+	CreatedGroups []uint32 `protobuf:"varint,70,rep,packed,name=created_groups,json=createdGroups,proto3" json:"created_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +574,13 @@ func (x *Identity) GetStartCount() uint64 {
 func (x *Identity) GetBoots() []*Boot {
 	if x != nil {
 		return x.Boots
+	}
+	return nil
+}
+
+func (x *Identity) GetCreatedGroups() []uint32 {
+	if x != nil {
+		return x.CreatedGroups
 	}
 	return nil
 }
@@ -1028,7 +1046,7 @@ type Notice struct {
 	ReplicaId uint64                 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	LogTerm   uint64                 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	Index     uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	// From format 7, in an invitation: the group's first membership, while the receiver's first replica is a voter.
+	// From format 7, to a member: Configuration.first_membership, while that member's first replica is a voter.
 	FirstMembership *Membership `protobuf:"bytes,70,opt,name=first_membership,json=firstMembership,proto3" json:"first_membership,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2292,7 +2310,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x03 \x01(\bR\tisLearner\"\xd7\x01\n" +
+	"is_learner\x18\x03 \x01(\bR\tisLearner\"\x9b\x02\n" +
 	"\rConfiguration\x120\n" +
 	"\breplicas\x18\x01 \x03(\v2\x14.multiraftpb.ReplicaR\breplicas\x127\n" +
 	"\n" +
@@ -2300,7 +2318,8 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"membership\x123\n" +
 	"\vterm_starts\x18\x03 \x03(\v2\x12.multiraftpb.EntryR\n" +
 	"termStarts\x12&\n" +
-	"\x0flast_removed_id\x18\x04 \x01(\x04R\rlastRemovedId\"\xb4\x01\n" +
+	"\x0flast_removed_id\x18\x04 \x01(\x04R\rlastRemovedId\x12B\n" +
+	"\x10first_membership\x18F \x01(\v2\x17.multiraftpb.MembershipR\x0ffirstMembership\"\xb4\x01\n" +
 	"\tBootstrap\x12\x19\n" +
 	"\bdisk_ids\x18\x01 \x03(\x06R\adiskIds\x124\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1c.multiraftpb.Bootstrap.GroupR\x06groups\x1aV\n" +
@@ -2308,7 +2327,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x127\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x17.multiraftpb.MembershipR\n" +
-	"membership\"\xc5\x02\n" +
+	"membership\"\xec\x02\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -2320,7 +2339,8 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x10retired_id_count\x18\a \x01(\rR\x0eretiredIdCount\x12\x1f\n" +
 	"\vstart_count\x18\b \x01(\x04R\n" +
 	"startCount\x12'\n" +
-	"\x05boots\x18\t \x03(\v2\x11.multiraftpb.BootR\x05boots\"2\n" +
+	"\x05boots\x18\t \x03(\v2\x11.multiraftpb.BootR\x05boots\x12%\n" +
+	"\x0ecreated_groups\x18F \x03(\rR\rcreatedGroups\"2\n" +
 	"\x04Boot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8c\x01\n" +
@@ -2534,35 +2554,36 @@ var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	4,  // 1: multiraftpb.Configuration.replicas:type_name -> multiraftpb.Replica
 	3,  // 2: multiraftpb.Configuration.membership:type_name -> multiraftpb.Membership
 	1,  // 3: multiraftpb.Configuration.term_starts:type_name -> multiraftpb.Entry
-	28, // 4: multiraftpb.Bootstrap.groups:type_name -> multiraftpb.Bootstrap.Group
-	6,  // 5: multiraftpb.Identity.bootstrap:type_name -> multiraftpb.Bootstrap
-	8,  // 6: multiraftpb.Identity.boots:type_name -> multiraftpb.Boot
-	1,  // 7: multiraftpb.ReplicaUpdate.entries:type_name -> multiraftpb.Entry
-	7,  // 8: multiraftpb.LogRecord.identity:type_name -> multiraftpb.Identity
-	10, // 9: multiraftpb.LogRecord.updates:type_name -> multiraftpb.ReplicaUpdate
-	9,  // 10: multiraftpb.LogRecord.peers:type_name -> multiraftpb.PeerProgress
-	1,  // 11: multiraftpb.Message.entries:type_name -> multiraftpb.Entry
-	0,  // 12: multiraftpb.Notice.kind:type_name -> multiraftpb.Notice.Kind
-	3,  // 13: multiraftpb.Notice.first_membership:type_name -> multiraftpb.Membership
-	6,  // 14: multiraftpb.ProbeReply.bootstrap:type_name -> multiraftpb.Bootstrap
-	14, // 15: multiraftpb.ProbeReply.positions:type_name -> multiraftpb.ReplicaPosition
-	8,  // 16: multiraftpb.Envelope.boots:type_name -> multiraftpb.Boot
-	12, // 17: multiraftpb.Envelope.messages:type_name -> multiraftpb.Message
-	13, // 18: multiraftpb.Envelope.notices:type_name -> multiraftpb.Notice
-	15, // 19: multiraftpb.Envelope.probe_reply:type_name -> multiraftpb.ProbeReply
-	16, // 20: multiraftpb.Envelope.read_queries:type_name -> multiraftpb.ReadRound
-	16, // 21: multiraftpb.Envelope.read_confirmations:type_name -> multiraftpb.ReadRound
-	17, // 22: multiraftpb.SnapshotPage.envelope:type_name -> multiraftpb.Envelope
-	5,  // 23: multiraftpb.SnapshotPage.configuration:type_name -> multiraftpb.Configuration
-	21, // 24: multiraftpb.ReadQuorum.voters:type_name -> multiraftpb.Voter
-	21, // 25: multiraftpb.GetTermResponse.voter:type_name -> multiraftpb.Voter
-	29, // 26: multiraftpb.DescribeWaitResponse.member_ids:type_name -> multiraftpb.DescribeWaitResponse.MemberIdsEntry
-	3,  // 27: multiraftpb.Bootstrap.Group.membership:type_name -> multiraftpb.Membership
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	3,  // 4: multiraftpb.Configuration.first_membership:type_name -> multiraftpb.Membership
+	28, // 5: multiraftpb.Bootstrap.groups:type_name -> multiraftpb.Bootstrap.Group
+	6,  // 6: multiraftpb.Identity.bootstrap:type_name -> multiraftpb.Bootstrap
+	8,  // 7: multiraftpb.Identity.boots:type_name -> multiraftpb.Boot
+	1,  // 8: multiraftpb.ReplicaUpdate.entries:type_name -> multiraftpb.Entry
+	7,  // 9: multiraftpb.LogRecord.identity:type_name -> multiraftpb.Identity
+	10, // 10: multiraftpb.LogRecord.updates:type_name -> multiraftpb.ReplicaUpdate
+	9,  // 11: multiraftpb.LogRecord.peers:type_name -> multiraftpb.PeerProgress
+	1,  // 12: multiraftpb.Message.entries:type_name -> multiraftpb.Entry
+	0,  // 13: multiraftpb.Notice.kind:type_name -> multiraftpb.Notice.Kind
+	3,  // 14: multiraftpb.Notice.first_membership:type_name -> multiraftpb.Membership
+	6,  // 15: multiraftpb.ProbeReply.bootstrap:type_name -> multiraftpb.Bootstrap
+	14, // 16: multiraftpb.ProbeReply.positions:type_name -> multiraftpb.ReplicaPosition
+	8,  // 17: multiraftpb.Envelope.boots:type_name -> multiraftpb.Boot
+	12, // 18: multiraftpb.Envelope.messages:type_name -> multiraftpb.Message
+	13, // 19: multiraftpb.Envelope.notices:type_name -> multiraftpb.Notice
+	15, // 20: multiraftpb.Envelope.probe_reply:type_name -> multiraftpb.ProbeReply
+	16, // 21: multiraftpb.Envelope.read_queries:type_name -> multiraftpb.ReadRound
+	16, // 22: multiraftpb.Envelope.read_confirmations:type_name -> multiraftpb.ReadRound
+	17, // 23: multiraftpb.SnapshotPage.envelope:type_name -> multiraftpb.Envelope
+	5,  // 24: multiraftpb.SnapshotPage.configuration:type_name -> multiraftpb.Configuration
+	21, // 25: multiraftpb.ReadQuorum.voters:type_name -> multiraftpb.Voter
+	21, // 26: multiraftpb.GetTermResponse.voter:type_name -> multiraftpb.Voter
+	29, // 27: multiraftpb.DescribeWaitResponse.member_ids:type_name -> multiraftpb.DescribeWaitResponse.MemberIdsEntry
+	3,  // 28: multiraftpb.Bootstrap.Group.membership:type_name -> multiraftpb.Membership
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_multiraftpb_multiraft_proto_init() }
