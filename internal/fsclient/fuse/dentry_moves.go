@@ -87,13 +87,13 @@ type dentryMoves struct {
 	helpers             table[threadID, moveHelper]
 	lastHelperRequestID atomic.Uint64
 	// restartedCalls has the calls that have got ESTALE for a move, until their second path walk ends.
-	restartedCalls table[threadID, *systemcall.Call]
+	restartedCalls table[threadID, *deferredError]
 }
 
 // canRestartWalk reports whether ESTALE makes the kernel repeat the path walk of call, which it does only once.
 func (m *dentryMoves) canRestartWalk(thread threadID, call systemcall.Call) bool {
 	restarted := m.restartedCalls.get(thread)
-	return restarted == nil || *restarted != call
+	return restarted == nil || restarted.call != call || !slices.Equal(restarted.walks, call.ReadWalks())
 }
 
 // finishWalk notes that a path walk of thread has ended.

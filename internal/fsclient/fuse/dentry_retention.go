@@ -170,8 +170,9 @@ func (fs *fileSystem) replyAfterMove(
 	}
 	// ESTALE makes the kernel repeat the path walk. A later LOOKUP that got the node could move the dentry back.
 	if canWait && fs.moves.waitForSuccess(ctx, move, blocked) && move.certainlyFollows(lookupTime) && canDefer() {
-		fs.moves.restartedCalls.replace(ctx.thread, &call)
-		return fs.deferError(header, call, move.node, fuse.Status(syscall.ESTALE), out), true
+		const status = fuse.Status(syscall.ESTALE)
+		fs.moves.restartedCalls.replace(ctx.thread, &deferredError{status, call, call.ReadWalks()})
+		return fs.deferError(header, call, move.node, status, out), true
 	}
 	if hasMounts && (move.hasFailed() || move.followsFailure) { // A program may repeat its call forever after EINTR.
 		fs.options.Logger.Warn("a lookup fails with ENOMEM until the mounts below a renamed directory have moved; "+
