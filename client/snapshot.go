@@ -145,6 +145,17 @@ func (c *Client) ListSnapshots(ctx context.Context, path string) ([]Snapshot, er
 	return snapshots, nil
 }
 
+// HasSnapshots reports whether the directory at path has a schedule, or a snapshot of any user.
+func (c *Client) HasSnapshots(ctx context.Context, path string) (bool, error) {
+	var series *snapshotpb.Series
+	root, err := project.ResolveProjectRoot(ctx, c.tree, path)
+	if err == nil {
+		series, err = snapshot.NewStore(c.tree.Core).ReadSeries(ctx, root.State.Attributes.Inode)
+	}
+	hasSnapshots := len(series.GetSnapshots()) > 0 || series.GetSchedule() != nil
+	return hasSnapshots, treeclient.WrapPathError("snapshot", path, err)
+}
+
 // findSnapshot returns the newest snapshot of path that is called name.
 func (c *Client) findSnapshot(ctx context.Context, path, name string) (Snapshot, error) {
 	snapshots, err := c.ListSnapshots(ctx, path)

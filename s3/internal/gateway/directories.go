@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,7 +15,8 @@ import (
 )
 
 // implicitXattr marks a directory that the gateway removes with its last entry, unless it is an object. It has the
-// inode number, so a copy is not marked. It is not part of the record, which a concurrent put may be writing.
+// result of hashSettings, so neither a copy nor a directory whose settings have changed is marked. It is not part of
+// the record, which a concurrent put may be writing.
 const implicitXattr = "user.s3.implicit"
 
 // maxAttemptCount bounds the repetitions of a step whose directory is removed concurrently.
@@ -90,14 +93,50 @@ func (b *bucket) createDirectories(directory string) error {
 	return b.markImplicit(directory)
 }
 
-func encodeImplicitMark(info fs.FileInfo) []byte { return fmt.Append(nil, getAttributes(info).Inode) }
+// hashSettings covers the inode number, the owner, the permissions and the extended attributes of others.
+func (b *bucket) hashSettings(directory string, info fs.FileInfo) ([]byte, error) {
+	attributes, digest := getAttributes(info), sha256.New()
+	fmt.Fprintln(digest, attributes.Inode, attributes.UID, attributes.GID, uint32(info.Mode()))
+	names, err := b.files.ListXattrs(b.ctx, directory+"/")
+	for _, name := range names {
+		if name != implicitXattr && name != recordXattr {
+			value, valueErr := b.files.GetXattr(b.ctx, directory+"/", name)
+			fmt.Fprintf(digest, "%q %q\n", name, value)
+			err = cmp.Or(err, valueErr)
+		}
+	}
+	return fmt.Appendf(nil, "%x", digest.Sum(nil)[:16]), err
+}
+
+// checkRemovable reports whether the directory is marked, and has nothing that a later put would not create again.
+func (b *bucket) checkRemovable(directory string, opened *openedFile) (bool, error) {
+	mark, err := opened.GetXattr(implicitXattr)
+	if opened.ETag != "" || err != nil {
+		return false, err
+	}
+	if expected, err := b.hashSettings(directory, opened.info); err != nil || !bytes.Equal(mark, expected) {
+		return false, err
+	}
+	if _, err := b.files.GetProjectID(b.ctx, directory); !errors.Is(err, client.ErrNoQuota) {
+		return false, err
+	}
+	hasSnapshots, err := b.files.HasSnapshots(b.ctx, directory)
+	if errors.Is(err, fs.ErrPermission) {
+		return true, nil // A scoped certificate cannot list snapshots.
+	}
+	return err == nil && !hasSnapshots, err
+}
 
 func (b *bucket) markImplicit(directory string) error {
 	info, err := b.files.Stat(b.ctx, directory+"/")
 	if err != nil {
 		return err
 	}
-	return b.files.SetXattr(b.ctx, directory+"/", implicitXattr, encodeImplicitMark(info))
+	mark, err := b.hashSettings(directory, info)
+	if err != nil {
+		return err
+	}
+	return b.files.SetXattr(b.ctx, directory+"/", implicitXattr, mark)
 }
 
 // writeDirectoryRecord fails with ENOENT if the directory is removed before it has the record.
@@ -141,8 +180,7 @@ func (b *bucket) removeImplicitDirectory(directory string) bool {
 		return isRemoved(err)
 	}
 	defer opened.Discard()
-	mark, err := opened.GetXattr(implicitXattr)
-	if opened.ETag != "" || !bytes.Equal(mark, encodeImplicitMark(opened.info)) {
+	if isRemovable, err := b.checkRemovable(directory, opened); !isRemovable {
 		return isRemoved(err)
 	}
 	if err := b.files.Rmdir(b.ctx, directory); err != nil {

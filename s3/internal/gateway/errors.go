@@ -50,6 +50,10 @@ func convertError(err *error) {
 		*err = converted
 		return
 	}
+	if errors.Is(*err, syscall.EXDEV) {
+		*err = describeError(s3err.ErrInvalidRequest, "The key's project has changed meanwhile. Start a new upload.")
+		return
+	}
 	for _, candidate := range errorCodes {
 		if errors.Is(*err, candidate.cause) {
 			*err = s3err.GetAPIError(candidate.code)

@@ -69,6 +69,15 @@ func TestRefusedCompletionCanBeRepeated(t *testing.T) {
 	f.requireObject("file", "data")
 }
 
+func TestNewProjectRefusesTheCompletionOfEarlierUploads(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.putObject("project/other", ""))
+	u := f.startUpload("project/file", "data")
+	require.NoError(t, f.cluster.SetQuota(t.Context(), f.directory+"/project", client.QuotaAmount{Files: 100}))
+	f.requireCode("InvalidRequest", f.completeUpload(u))
+	f.requireSuccess(f.abortUpload(u), f.completeUpload(f.startUpload("project/file", "data")))
+}
+
 func TestPartsAreCopiedFromRanges(t *testing.T) {
 	f := newFixture(t)
 	contents := newRandomText(minPartBytes + 100)

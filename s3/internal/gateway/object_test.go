@@ -18,6 +18,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/client"
 )
 
 func computeETag(contents string) string { return fmt.Sprintf(`"%x"`, md5.Sum([]byte(contents))) }
@@ -207,6 +209,24 @@ func TestDirectoriesAsKeys(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, deleted.Deleted, 3)
 	require.Empty(t, f.listPaths())
+}
+
+func TestDeleteKeepsADirectoryWithSettings(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	names := []string{"mode", "owner", "quota", "schedule", "shared", "snapshot"}
+	for _, name := range append(names, "unchanged") {
+		f.requireSuccess(f.putObject(name+"/file", ""))
+	}
+	_, err := f.cluster.CreateSnapshot(ctx, f.directory+"/snapshot", "first", client.SnapshotOptions{})
+	schedule := client.SnapshotSchedule{Interval: time.Hour, RetainedCount: 1}
+	f.requireSuccess(err, f.files.Chmod(ctx, "mode", 0o700), f.files.Chown(ctx, "owner", -1, sharedGID),
+		f.cluster.SetQuota(ctx, f.directory+"/quota", client.QuotaAmount{Files: 100}),
+		f.cluster.SetSnapshotSchedule(ctx, f.directory+"/schedule", schedule),
+		f.files.SetXattr(ctx, "shared", "user.vulcan.shared", []byte("1")))
+	for _, name := range append(names, "unchanged") {
+		f.requireSuccess(f.deleteObject(name + "/file"))
+	}
+	require.Equal(t, names, f.listPaths())
 }
 
 func TestPutSucceedsWhileTheLastKeyOfItsDirectoryIsDeleted(t *testing.T) {
