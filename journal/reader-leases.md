@@ -47,6 +47,12 @@ calls. Its poll for recalls lasts 5 s longer anyway, so the leader asks every ho
 - An append with readers on other mounts waits for a recall, a read of the state and a read of one byte. A paused reader's mount
   delayed one append by 1.0 s, and the next three took 10 to 13 ms.
 
+## A mount's own mutations
+
+A mutation suspends the mount's state lease, so an open file first took a reader lease, in a serial call. That was one of the 12 round trips of `rsync` per
+file. Once [appenders](bugs/append-offset-after-resize.md) counted as readers, each `>> log` paid it too, which only a profile of `BeginMutation` showed.
+The mutation now says that the file is open, and the leader adds the reader key before it ends the state lease.
+
 ## What the simulator found
 
 The scripted tests passed with all of these. The `readers` scenario found each within 500 seeds.

@@ -46,6 +46,7 @@ type Options struct {
 type Cache struct {
 	options     Options
 	releaseHook atomic.Pointer[func(leasepb.Key)]
+	isFileOpen  atomic.Pointer[func(ids.Inode) bool]
 	// isBatchRequested is set from RequestBatch until FinishBatch.
 	isBatchRequested atomic.Bool
 	// examinedDirectories is a hash table of the latest arguments of RecordDirectoryStat.
@@ -170,6 +171,10 @@ func (c *Cache) trimLocked(addedCount int) {
 func (c *Cache) SetReleaseHook(hook func(leasepb.Key)) {
 	c.releaseHook.Store(&hook)
 }
+
+// SetOpenFileCheck sets a function that reports whether a file needs a reader lease. A mutation of such a file asks
+// its leader for one, and runs no release hook for the state key, which would have to make that call.
+func (c *Cache) SetOpenFileCheck(isFileOpen func(ids.Inode) bool) { c.isFileOpen.Store(&isFileOpen) }
 
 func (c *Cache) runReleaseHook(keys ...leasepb.Key) {
 	if hook := c.releaseHook.Load(); hook != nil {

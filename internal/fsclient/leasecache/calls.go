@@ -197,9 +197,16 @@ func (c *Cache) BeginMutation(request *namespacepb.MutateRequest) *Mutation {
 		}
 	}
 	c.mu.Unlock()
-	c.runReleaseHook(m.keys...)
+	// The check follows the suspension, because a later open finds no lease and acquires its own.
+	stateKey, check := leasepb.MakeStateKey(request.GetRoutingInode()), c.isFileOpen.Load()
+	isFileOpen := check != nil && slices.Contains(m.keys, stateKey) && (*check)(stateKey.Inode)
+	for _, key := range m.keys {
+		if !isFileOpen || key != stateKey {
+			c.runReleaseHook(key)
+		}
+	}
 	m.CallStart = c.BeginCall(c.options.GetShard(request.GetRoutingInode().Slot()))
-	m.isMutation, m.Request.IncludesDirectoryState = true, renewsDirectoryState
+	m.isMutation, m.Request.IncludesDirectoryState, m.Request.IsFileOpen = true, renewsDirectoryState, isFileOpen
 	for _, key := range keys {
 		m.Request.SuspendedKeys = append(m.Request.SuspendedKeys, key.Encode())
 	}

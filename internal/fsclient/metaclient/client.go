@@ -139,6 +139,7 @@ func (c *Client) SetLeaseReleaseHook(hook func(leasepb.Key)) {
 		hook(key)
 		c.renewReaderLease(key)
 	})
+	c.leases.SetOpenFileCheck(func(inode ids.Inode) bool { return c.readers.getReaders(inode).openCount > 0 })
 }
 
 // Close returns the client's leases, so that no other client waits for them.

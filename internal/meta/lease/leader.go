@@ -124,6 +124,7 @@ func (l *Leader) Propose(ctx context.Context, command *shardpb.Command) (*namesp
 	request := GetRequester(ctx)
 	r := &revocation{table: &l.table, requester: HolderID(request.GetHolder()), request: request}
 	commit := getCommit(command)
+	r.keepRequesterAsReader(command.GetMutation().GetRequest())
 	r.queryReaders(commit)
 	if err := l.revokeLeases(ctx, r, command, keys); err != nil {
 		r.finish(false)

@@ -68,6 +68,20 @@ func (t *table) grantReaderKey(request *namespacepb.LeaseRequest, inode ids.Inod
 	}
 }
 
+// keepRequesterAsReader gives the reader key to a client that mutates an open file. It must precede revokeKeys, which
+// ends that client's state lease without a recall. The client need not learn of the key, because it answers any recall.
+func (r *revocation) keepRequesterAsReader(request *namespacepb.MutateRequest) {
+	if request == nil || !r.request.GetIsFileOpen() {
+		return
+	}
+	t := r.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if h := t.holders[r.requester]; h != nil {
+		t.addLeaseLocked(leasepb.MakeReaderKey(request.GetRoutingInode()), heldLease{holder: h})
+	}
+}
+
 // RecordUnknownReaders notes that a client has been told that the leader is busy, or reads from a follower.
 // Such a client takes no reader leases for a while.
 func (l *Leader) RecordUnknownReaders() {

@@ -76,6 +76,7 @@ func (s *readerScenario) run() {
 		thread := leaseThread{leaseClient: client, identities: namespaceClient{session: client.id}}
 		c := &readerClient{leaseThread: thread, file: s.file}
 		c.cache.SetReleaseHook(c.answerRecall)
+		c.cache.SetOpenFileCheck(func(ids.Inode) bool { return c.isOpen })
 		s.readers, s.activeCount = append(s.readers, c), s.activeCount+1
 		c.process.Go(func() { s.runClient(c) })
 	}
@@ -98,11 +99,9 @@ func (s *readerScenario) runClient(c *readerClient) {
 		case 1:
 			s.saveAfterDelay(c, w.DrawDuration(0, maxDelay))
 		case 2:
-			changes := &namespacepb.AttributeChanges{Mode: new(w.Random.Uint32N(0o777))}
-			_, err := c.Send(c.NewRequest(&namespacepb.SetAttributes{Inode: uint64(s.file), Changes: changes}), nil)
-			world.Check(err)
+			c.changeMode()
 		default:
-			c.readFile(w.DrawDuration(0, maxDelay))
+			c.readFile(w.DrawDuration(0, maxDelay), w.DrawChance(0.3))
 		}
 	}
 	s.activeCount--
@@ -163,8 +162,14 @@ func (s *readerScenario) saveAfterDelay(writer *readerClient, delay time.Duratio
 	}
 }
 
-// readFile keeps the file open for duration.
-func (c *readerClient) readFile(duration time.Duration) {
+func (c *readerClient) changeMode() {
+	changes := &namespacepb.AttributeChanges{Mode: new(c.world.Random.Uint32N(0o777))}
+	_, err := c.Send(c.NewRequest(&namespacepb.SetAttributes{Inode: uint64(c.file), Changes: changes}), nil)
+	world.Check(err)
+}
+
+// readFile keeps the file open for duration, after a change of its mode if changesMode is set.
+func (c *readerClient) readFile(duration time.Duration, changesMode bool) {
 	const maintenanceInterval = 250 * time.Millisecond
 	w := c.world
 	if c.cache.GetState(c.file).Remaining == 0 {
@@ -173,6 +178,10 @@ func (c *readerClient) readFile(duration time.Duration) {
 	c.isOpen = true
 	c.retainLease(0)
 	c.isReading, c.readTimes = true, append(c.readTimes, w.Now())
+	if changesMode {
+		c.changeMode()
+		c.retainLease(0)
+	}
 	for deadline := w.Now() + duration; w.Now() < deadline; c.retainLease(2 * maintenanceInterval) {
 		w.Sleep(min(maintenanceInterval, deadline-w.Now()))
 	}
@@ -209,7 +218,7 @@ func (c *readerClient) readState(readTime time.Duration) {
 func (c *readerClient) answerRecall(key leasepb.Key) {
 	c.world.Tracef("reader %d releases a key of kind %d, isOpen=%t", c.id, key.Kind, c.isOpen)
 	switch isReaderKey := key.Kind == leasepb.KindReader; {
-	case c.isOpen && c.bug == bugEarlyAcknowledgement:
+	case key.Kind == leasepb.KindDirectory, c.isOpen && c.bug == bugEarlyAcknowledgement:
 	case c.isOpen && isReaderKey:
 		c.readState(c.world.Now())
 	case c.isOpen:

@@ -190,6 +190,8 @@ type LeaseRequest struct {
 	// GetInode only: if not 0, asks for the file's reader key. It is the latest cluster time at
 	// which the client had the file open for reading.
 	ReadTimeNs int64 `protobuf:"fixed64,8,opt,name=read_time_ns,json=readTimeNs,proto3" json:"read_time_ns,omitempty"`
+	// Mutate: the client has the routing inode open, and needs its reader key in place of the suspended state key.
+	IsFileOpen bool `protobuf:"varint,31,opt,name=is_file_open,json=isFileOpen,proto3" json:"is_file_open,omitempty"`
 	// Lookup only: asks for leases on these names of the directory too, and on their inodes. The leader ignores those
 	// beyond MaxContentsEntries.
 	FurtherNames [][]byte `protobuf:"bytes,30,rep,name=further_names,json=furtherNames,proto3" json:"further_names,omitempty"`
@@ -292,6 +294,13 @@ func (x *LeaseRequest) GetReadTimeNs() int64 {
 		return x.ReadTimeNs
 	}
 	return 0
+}
+
+func (x *LeaseRequest) GetIsFileOpen() bool {
+	if x != nil {
+		return x.IsFileOpen
+	}
+	return false
 }
 
 func (x *LeaseRequest) GetFurtherNames() [][]byte {
@@ -563,7 +572,7 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12$\n" +
-	"\x0ekernel_wait_ns\x18\x04 \x01(\x03R\fkernelWaitNs\"\xb8\x04\n" +
+	"\x0ekernel_wait_ns\x18\x04 \x01(\x03R\fkernelWaitNs\"\xda\x04\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12B\n" +
 	"\facknowledged\x18\x02 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\facknowledged\x12A\n" +
@@ -574,7 +583,9 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x0emutation_count\x18\a \x01(\x04R\rmutationCount\x124\n" +
 	"\x16includes_popular_names\x18\x0f \x01(\bR\x14includesPopularNames\x12 \n" +
 	"\fread_time_ns\x18\b \x01(\x10R\n" +
-	"readTimeNs\x12#\n" +
+	"readTimeNs\x12 \n" +
+	"\fis_file_open\x18\x1f \x01(\bR\n" +
+	"isFileOpen\x12#\n" +
 	"\rfurther_names\x18\x1e \x03(\fR\ffurtherNames\x12\x14\n" +
 	"\x05group\x18\x0e \x01(\rR\x05group\x121\n" +
 	"\x14latency_milliseconds\x18\r \x01(\rR\x13latencyMilliseconds\"\xd3\x02\n" +

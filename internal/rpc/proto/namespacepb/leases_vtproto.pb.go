@@ -77,6 +77,7 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r.MutationCount = m.MutationCount
 	r.IncludesPopularNames = m.IncludesPopularNames
 	r.ReadTimeNs = m.ReadTimeNs
+	r.IsFileOpen = m.IsFileOpen
 	r.Group = m.Group
 	r.LatencyMilliseconds = m.LatencyMilliseconds
 	if rhs := m.SuspendedKeys; rhs != nil {
@@ -311,6 +312,9 @@ func (this *LeaseRequest) EqualVT(that *LeaseRequest) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.IsFileOpen != that.IsFileOpen {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -602,6 +606,18 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFileOpen {
+		i--
+		if m.IsFileOpen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.FurtherNames) > 0 {
 		for iNdEx := len(m.FurtherNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -1033,6 +1049,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsFileOpen {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1702,6 +1721,26 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 			m.FurtherNames = append(m.FurtherNames, make([]byte, postIndex-iNdEx))
 			copy(m.FurtherNames[len(m.FurtherNames)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFileOpen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFileOpen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
