@@ -47,6 +47,8 @@ var workCosts = [...]int64{WorkRead: 1, WorkMutation: 4, WorkScan: 16}
 
 const (
 	bytesPerRead = 512
+	// pacedMutationsPerCore is a rate per second that takes about a quarter of a core.
+	pacedMutationsPerCore = 400
 	// A storage node's call costs its bytes, and seekCostBytes.
 	seekCostBytes = 512 << 10
 	// From largeTransferBytes, a payload noticeably delays the calls behind it on a link.
@@ -73,10 +75,11 @@ func newAdmissionWindow(endpoint *Endpoint) *fairqueue.Window {
 		MinCost: int64(4*runtime.GOMAXPROCS(0)) * workCosts[WorkMutation], MaxCost: 4096 * workCosts[WorkMutation],
 		SharedDelay: 500 * time.Microsecond, LoneDelay: 50 * time.Millisecond,
 		RiseInterval: 2 * time.Second, MaxSharedGeneration: 250 * time.Millisecond,
-		MaxWait: maxAdmissionWait, GetWeights: endpoint.Weights.Load,
+		PacedCostPerSecond: int64(pacedMutationsPerCore*runtime.GOMAXPROCS(0)) * workCosts[WorkMutation],
+		MaxWait:            maxAdmissionWait, GetWeights: endpoint.Weights.Load,
 	}
 	if endpoint.Identity.Role != pki.RoleMeta {
-		options.MinCost, options.MaxCost = 8<<20, 4<<30
+		options.MinCost, options.MaxCost, options.PacedCostPerSecond = 8<<20, 4<<30, 0
 		options.MaxSharedGeneration = 4 * time.Second // The transfers of a slow link must count until they end.
 		options.SharedDelay, options.LoneDelay, options.RiseInterval = 10*time.Millisecond, time.Second, 0
 	}

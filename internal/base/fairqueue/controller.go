@@ -117,7 +117,7 @@ func (c *controller) adjustSize(root *node, now time.Time, interval time.Duratio
 	if c.isShared = root.outstandingCost > c.options.MinCost && c.canDelayOtherFlow(root); c.isShared {
 		c.sharedTime = now
 	}
-	isFull, age := c.wasFull || root.waiterCount > 0, now.Sub(c.startTime)
+	isFull, age := c.wasFull || len(root.backlog) > 0, now.Sub(c.startTime)
 	hasMajority := func(count int) bool { return 2*count > c.finishedCount }
 	switch {
 	case interval >= restartInterval && root.outstandingCost == 0:

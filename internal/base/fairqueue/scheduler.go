@@ -35,7 +35,8 @@ type node struct {
 	children map[nodeKey]*node
 	classes  [classCount]*node
 
-	// backlog has the children with waiters. virtualTime is the tag of the one that was served last.
+	// backlog has the children with isActive, which have waiters that may start.
+	// virtualTime is the tag of the one that was served last.
 	backlog     nodeHeap
 	virtualTime float64
 	// tag is the parent's virtual time at which the next waiter is due.
@@ -44,6 +45,9 @@ type node struct {
 	heapIndex       int
 	// first and last are the waiters of a leaf.
 	first, last *waiter
+	// A leaf with isSuspended starts no waiter before pacedTime.
+	isActive, isSuspended bool
+	pacedTime             time.Time
 
 	waiterCount int
 	// outstandingCost is that of the waiting and the running calls, if the owner keeps it.
@@ -130,11 +134,28 @@ func (s *scheduler) pushWaiter(w *waiter) {
 	}
 	leaf.last = w
 	for n := leaf; n != nil; n = n.parent {
-		if n.waiterCount++; n.waiterCount == 1 && n.parent != nil {
-			s.activationCount++
-			n.tag, n.activationIndex = max(n.tag, n.parent.virtualTime), s.activationCount
-			heap.Push(&n.parent.backlog, n)
-		}
+		n.waiterCount++
+	}
+	s.activateLeaf(leaf)
+}
+
+// activateLeaf puts leaf and its ancestors into their parents' backlogs, if it has a waiter that may start.
+func (s *scheduler) activateLeaf(leaf *node) {
+	if leaf.first == nil || leaf.isSuspended {
+		return
+	}
+	for n := leaf; n.parent != nil && !n.isActive; n = n.parent {
+		s.activationCount++
+		n.isActive, n.tag, n.activationIndex = true, max(n.tag, n.parent.virtualTime), s.activationCount
+		heap.Push(&n.parent.backlog, n)
+	}
+}
+
+// deactivate is the inverse of activateLeaf.
+func (n *node) deactivate() {
+	for ; n.isActive && len(n.backlog) == 0; n = n.parent {
+		n.isActive = false
+		heap.Remove(&n.parent.backlog, n.heapIndex)
 	}
 }
 
@@ -170,16 +191,17 @@ func (w *waiter) removeFromQueue() {
 	}
 	w.previous, w.next, w.isQueued = nil, nil, false
 	for n := leaf; n != nil; n = n.parent {
-		if n.waiterCount--; n.waiterCount == 0 && n.parent != nil {
-			heap.Remove(&n.parent.backlog, n.heapIndex)
-		}
+		n.waiterCount--
+	}
+	if leaf.first == nil {
+		leaf.deactivate()
 	}
 }
 
 // chargeCost delays the next waiters of the leaf n and of its ancestors.
 func (n *node) chargeCost(cost int64) {
 	for ; n.parent != nil; n = n.parent {
-		if n.tag += float64(cost) / n.weight; n.waiterCount > 0 {
+		if n.tag += float64(cost) / n.weight; n.isActive {
 			heap.Fix(&n.parent.backlog, n.heapIndex)
 		}
 	}

@@ -20,6 +20,8 @@ type WindowOptions struct {
 	RiseInterval time.Duration
 	// MaxSharedGeneration bounds a generation while flows share the window, whatever latencies it has seen.
 	MaxSharedGeneration time.Duration
+	// PacedCostPerSecond, if not 0, limits a flow with a long queue while it could hurt another.
+	PacedCostPerSecond int64
 	// MaxWait is the time after which a call of Submit starts with HasExpired set.
 	MaxWait time.Duration
 	// GetWeights may be nil.
@@ -43,6 +45,7 @@ type Window struct {
 	generationTime, expiryTime, adjustTime time.Time
 	isMonitoring                           bool
 	submittedCount                         uint64
+	suspendedLeaves                        []*node
 }
 
 // Ticket is the state of one call. The zero value is ready for one Submit or Acquire.
@@ -102,13 +105,13 @@ func (w *Window) submitTicket(ticket *Ticket, flow Flow, cost int64, starter Sta
 	w.submittedCount++
 	ticket.leaf, ticket.cost, ticket.class, ticket.startTime = w.scheduler.findLeaf(flow), cost, flow.Class, now
 	ticket.leaf.addOutstandingCost(cost)
-	if w.scheduler.root.waiterCount == 0 && w.hasRoomLocked() {
+	if len(w.scheduler.root.backlog) == 0 && !ticket.leaf.isSuspended && w.hasRoomLocked() {
 		w.countRunningLocked(ticket, now)
 		return true
 	}
 	ticket.starter = ticketStarter{ticket, starter}
 	w.scheduler.pushWaiter(&ticket.waiter)
-	w.controller.wasFull = true
+	w.controller.wasFull = w.controller.wasFull || !ticket.leaf.isSuspended
 	if !w.isMonitoring {
 		w.isMonitoring = true
 		go w.monitorQueue()
@@ -136,6 +139,7 @@ func (w *Window) Finish(ticket *Ticket, extraCost int64) {
 	}
 	if extraCost > 0 && w.scheduler.root.waiterCount > 0 {
 		ticket.leaf.chargeCost(extraCost)
+		w.chargePaceLocked(ticket.leaf, extraCost, now)
 	}
 	w.controller.recordLatency(ticket, now.Sub(ticket.startTime))
 	w.advanceLocked(now)
@@ -157,8 +161,13 @@ func (w *Window) countRunningLocked(ticket *Ticket, now time.Time) {
 }
 
 func (w *Window) admitWaitersLocked(now time.Time) {
-	for w.scheduler.root.waiterCount > 0 && w.hasRoomLocked() {
+	w.resumeDueLeavesLocked(now)
+	for len(w.scheduler.root.backlog) > 0 && w.hasRoomLocked() {
 		next := w.scheduler.peekWaiter()
+		if w.suspendIfEarlyLocked(next.leaf, now) {
+			continue
+		}
+		w.chargePaceLocked(next.leaf, next.cost, now)
 		w.scheduler.takeWaiter(next)
 		ticket := next.starter.(ticketStarter).ticket
 		ticket.recordWait(now)
