@@ -12,9 +12,7 @@ import (
 )
 
 func (l *leader) checkReplicaWaits(p *problem.List, current nodehealth.Snapshot) {
-	if err := l.shards.slotMismatch.Load(); err != nil {
-		p.AddError(err.Error(), "restore a backup; no block or name is deleted meanwhile")
-	} else if groups := l.listUnrecoveredGroups(current); len(groups) > 0 {
+	if groups := l.listUnrecoveredGroups(current); len(groups) > 0 {
 		p.AddError(fmt.Sprintf("groups %v have not recovered from the declared loss of a disk", groups),
 			"wait; the recovery needs a leader in every group")
 	}

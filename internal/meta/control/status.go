@@ -39,6 +39,9 @@ func (l *leader) buildStatus() *controlpb.Status {
 		Coding:          coding.SumStatus(current),
 	}
 	problems.CheckMetadata(current)
+	if err := l.shards.slotMismatch.Load(); err != nil {
+		problems.AddError(err.Error(), "restore a backup, because the cluster cannot recover from this")
+	}
 	l.checkMetadataDisks(&problems, current)
 	problems.CheckStorage(current, l.storageFaults.Load(), l.policy.getStorageTimeouts())
 	if shortage := status.Coding.GetShortage(); shortage != "" {
