@@ -79,6 +79,10 @@ about 17, so a difference under 8 is noise. The reader counts are the minimum be
 
 So the guess explains about 6% at most. A request costs about 0.3 ms whatever the readers do, and only [fewer requests](fuse-requests.md#entries-behind-an-uncached-lookup) remove that.
 
+In the polling variant, readers that lost a race still slept in the kernel, which wakes one under the queue's lock for each request. A variant in which all readers poll in turn and none sleeps was
+written but not measured on a quiet machine. On 5 busy cores it cost 4 to 9 ms more per job, and gained nothing. Fewer processors save 5% of the CPU time, but a mount needs them all for a stream, and
+`processors.AdaptCount` would wake every idle mount 20 times a second.
+
 FUSE over io_uring has a queue for each CPU, and would spare those wake-ups. It needs the module parameter `fuse.enable_uring`, which is off by default and which we could not set, so it is neither built nor measured.
 
 ### A single caller that computes
