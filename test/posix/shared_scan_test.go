@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -91,14 +92,21 @@ func TestWatchReportsOneOpenOfALongScan(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t))
 	content, root := strings.Repeat(makeRandomContent(4*mebibyte), 17), filepath.Dir(f.b)
-	for name, watchedPath := range map[string]string{"first": root, "second": filepath.Join(root, "second")} {
+	for index, watchedPath := range []string{root, filepath.Join(root, "1")} {
+		name := strconv.Itoa(index)
 		saveFile(t, filepath.Join(filepath.Dir(f.a), name), content)
 		watcher, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 		require.NoError(t, err)
 		defer unix.Close(watcher)
 		_, err = unix.InotifyAddWatch(watcher, watchedPath, unix.IN_OPEN|unix.IN_CLOSE_NOWRITE)
 		require.NoError(t, err)
-		requireSameBytes(t, content, loadFile(t, filepath.Join(root, name)))
+		file := openFile(t, filepath.Join(root, name), os.O_RDONLY)
+		requireSameBytes(t, content, readWholeFile(t, file))
+		// The loader starts in the background, and serves only an open file. It skips the second, which has a watch.
+		waitUntil(t, "a batch is loaded", func() bool {
+			return f.readMetric(t, 1, "vulcan_mount_page_batches_total") > 0
+		})
+		require.NoError(t, file.Close())
 		events := make([]byte, 64*kibibyte)
 		length, err := unix.Read(watcher, events)
 		require.NoError(t, err)
@@ -109,5 +117,4 @@ func TestWatchReportsOneOpenOfALongScan(t *testing.T) {
 		}
 		require.Equal(t, []uint32{unix.IN_OPEN, unix.IN_CLOSE_NOWRITE}, masks, watchedPath)
 	}
-	require.Positive(t, f.readMetric(t, 1, "vulcan_mount_page_batches_total"))
 }
