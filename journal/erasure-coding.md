@@ -57,3 +57,16 @@ No tuning of the assembling node removes the second hop, so current clients fetc
 - **Wrong guess: the hop was the whole gap.** Without it, a quiet run gave 91% for one stream, but only 77% for 16 and 75% for 1 MiB regions. The measurement starts new mounts,
   and the first touch of their heap was 37% of their CPU with copies. A buffer for each slice added half of that. Slices now arrive in the buffer of their range.
 - **A rebuild was charged an eighth of its reads,** so it took eight times `storage.background_rate`.
+
+The same command and machine afterwards, with three rounds in one run. The first round of copies also met memory that the guest had never touched.
+
+| MB/s | Copies | Coded | Coded, two nodes killed |
+| --- | --- | --- | --- |
+| 1 stream | 792, 862, 852 | 1,020, 925, 909 | 706, 657, 638 |
+| 16 streams | 2,375, 4,486, 4,220 | 4,250, 4,516, 4,188 | 3,169, 2,976, 2,864 |
+| 16 readers of 1 MiB regions | 791, 1,503, 1,431 | 1,309, 1,357, 1,370 | 849, 826, 752 |
+| 16 readers of 64 KiB regions | 297, 379, 344 | 386, 382, 382 | 317, 290, 295 |
+
+The wave ran 605, 606 and 613 thousand jobs an hour before a rebuild, and 600, 610 and 618 during it. During the conversion it ran 588, against 487 and 506 on colder processes.
+The script now reports that rate. Its earlier times included the wave's set-up, so the gain of the throttle alone is unknown.
+Its cost is known: while clients use the node, it rebuilt 127 to 214 fragments per wave. That is the rate that the sizing arithmetic had always assumed.
