@@ -12,3 +12,17 @@
 | `trusted.*` and `lustre.*` | Drop or store | Store, for root. `rsync -aHAX` fails on the first that it cannot set, and accepting one without storing it would be a wrong answer |
 
 A new name of an unchanged file can be seen before its old ones. `--update` then copies the file again, and links the others to that copy.
+
+## Speed
+
+The targets were five times `rsync -a` through a mount on small files, and the mount's stream rate on large ones. These are the seconds of three runs of
+`scripts/measure-migration` on tmpfs, on a machine with 32 cores and a load of 120 to 250 from other work. They show only the order of magnitude.
+
+| Cores for the cluster and the copy | `rsync -a`, 10,000 files | `put --archive` | `cp`, 1 GiB | `put --archive` |
+| --- | --: | --: | --: | --: |
+| All | 85.7 | 2.8 | 2.1 | 1.2 |
+| Two | 57.2 | 9.2 | 5.9 | 4.5 |
+| Two, while the load rose | 66.6 | 23.5 | 6.2 | 11.1 |
+
+The last run missed both targets. On an idle machine, `rsync` did not finish within a timeout of about 90 s in three runs, so there are no figures from one.
+With 300 files it takes as long with release 0.5.0.
