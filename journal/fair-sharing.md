@@ -33,8 +33,7 @@ The ranges are over three runs, or nine for "off". Times are in ms.
 | 16 large writes on the mount | Off | 118 to 2,122 | 1,344 to 3,417 | 16 to 26 | 121 to 124 MB/s |
 | | On (nine runs) | 15 to 17 | 31 to 56; longest 88 | 7 to 9 | 122 to 124 MB/s |
 
-**The target of a p99 within twice the idle one is missed, at 4 to 6 times.** The window is at its minimum, and a lower one gains little. The probable
-cause is garbage collection and compaction on a node's only core, which the remaining load still saturates; that was not profiled. **The protection halves the
+The window alone left the p99 at 4 to 6 times the idle one, and a lower minimum gained little; see [Pacing](#pacing). **The protection halves the
 saturating user's rate,** because Raft batches shrink. So a lone user, or similar clients of one user, get 50 ms of further queueing.
 
 `vulcan bench wave --scale 0.5` on 4 mounts gave 406, 481, 680, 676, 682 and 652 thousand jobs per hour off, and 656, 604, 660, 642, 707 and 682 on, in alternating
@@ -58,6 +57,31 @@ The steps for the save beside large writes, on a loaded machine with one run eac
 | An upload window of 1 block while round trips are long | 19 | 308, and the link carried 91 MB/s |
 | The same with 2 blocks | 25 | 1,759 |
 | 4 blocks, a push of dropped segments and an early dial (three runs) | 24 to 28 | 63 to 181 |
+
+## Pacing
+
+A mount saved 4 KiB and listed a directory beside 300 steady clients, first without and then with the 4,096 creates. Each row is one run of 7 s
+on the idle machine. `vulcan limit` stood in for a pace, to find the curve before building one.
+
+| Cores per node | Variant | Creates/s | Save's p99, ms | `ls -l`'s p99, ms |
+| --- | --- | --: | --- | --- |
+| 1 | The window alone | 5,389 | 11 to 35 | 2.6 to 16 |
+| 1 | `GOGC=1000` | 6,140 | 6.5 to 36 | 1.9 to 12 |
+| 1 | `GOMAXPROCS=4`, so that the kernel preempts background work | 8,125 | 12 to 83 | 2.4 to 26 |
+| 1 | A cap | 2,002 | 7.8 to 17 | 2.1 to 5.1 |
+| 1 | A cap | 467 | 5.8 to 7.5 | 1.7 to 2.2 |
+| 4 | The window alone | 22,649 | 5.7 to 18 | 1.8 to 4.7 |
+| 4 | A cap | 15,732 | 7.8 to 19 | 1.9 to 3.4 |
+| 1 | **Pacing**, three runs | 1,149 to 1,200 | 18 to 17; 16 to 21; 14 to 17 | 6.4 to 4.7; 8.0 to 6.8; 4.0 to 4.9 |
+| 4 | **Pacing**, two runs | 4,801; 4,757 | 8.0 to 8.7; 8.9 to 19 | 3.0 to 3.4; 2.6 to 5.5 |
+
+The earlier guess, that Go's collector causes the tail, was wrong: a tenth of the collections changed nothing. More processors made it worse, probably because they
+also raise the window's minimum. Only a lower rate helped. The host delayed the machine far more during the last two rows, which raised the p99 without the creates too,
+so their ratios flatter the result. The caps suggest 1.3 to 2.1 times on a quiet host.
+
+Pacing costs that client three quarters of its rate, so it must not reach the wave, whose users are heavy too. It therefore depends on the queue of one client and class,
+which a machine's jobs do not fill. A user who spreads the same load over many clients gets only the window. The pace is a fixed rate per core. One that follows the node's
+latency would be far lower on disks that take 1 ms for a sync. If all 4,096 creates of 4 KiB go to one directory on a node with one core, 108 files a second remain, and none fails.
 
 ## A storage node's incoming link
 

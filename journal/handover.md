@@ -36,6 +36,10 @@ The run of 1.36 s had a load average of about 45. A first run took 5.5 s (10.2 s
 the simulator. Runs at a load average of 100, one of them with 1,200 clients, were abandoned: calls took over a minute before any fault.
 The remaining second of the last row is probably the query of possible readers, which still goes to all holders.
 
+On an idle machine, with the final code, three runs gave 0.58, 0.59 and 0.96 s for the restart, 1.1, 1.1 and 1.3 s for the kill, 2.0, 1.7 and 1.5 s for the pause,
+and 2.0, 2.0 and 1.6 s for the cut. The popular file took 10 to 24 ms, and 5.5 s if the killed clients had leased it. At a load average of 150 to 230, the same
+script measured 6.5 s for the restart and 7.9 s for the pause, and 11 s between the faults.
+
 ## Costs
 
 A stop takes 9 to 11 s with long leases. The filter adds up to 64 KiB to a shard's record, logged once a second while it changes. It keeps
