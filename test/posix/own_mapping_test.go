@@ -18,7 +18,8 @@ func TestOwnMapping(t *testing.T) {
 		testSeekFindsStoresInAHole, testSeekKeepsAPaddedLastPage, testLoadPublishesNoWrite,
 		testWriteBeforeAMappingWithoutRequests, testRewriterWithAMappingKeepsItsVersion,
 		testFaultRepeatsNoTruncation, testMappingThatWouldMissStoresFaults, testSaveKeepsOwnStore,
-		testMappingBesideAnIndependentWriterIsRefused, testMappingShowsOwnEarlierWrite)
+		testMappingBesideAnIndependentWriterIsRefused, testMappingShowsOwnEarlierWrite,
+		testMappingAfterARewriteBesideAnIdleOpen)
 }
 
 func testSeekFindsStoresInAHole(t *testing.T, f fixture) {
@@ -196,4 +197,23 @@ func testLoadPublishesNoWrite(t *testing.T, f fixture) {
 	require.Equal(t, "X..", string(mapFile(t, loader, 3, unix.PROT_READ)))
 	require.NoError(t, rewriter.Close())
 	require.Equal(t, "YYY", loadFile(t, b))
+}
+
+func testMappingAfterARewriteBesideAnIdleOpen(t *testing.T, f fixture) {
+	for _, rewrite := range []string{"ne", "new", "newer"} {
+		a, b := f.getPaths(rewrite)
+		saveFile(t, a, "old")
+		holder := startSteppedProgram(t, f.a, `
+holder = os.open(sys.argv[1], os.O_RDWR)
+send_line("opened")
+wait_for_resume()
+send_line(os.read(holder, 10).decode())`, rewrite)
+		holder.requireLine("opened")
+		saveFile(t, b, rewrite)
+		mapping := mapFile(t, openFile(t, a, os.O_RDWR), len(rewrite), unix.PROT_READ|unix.PROT_WRITE)
+		require.Equal(t, rewrite, string(mapping))
+		holder.resumeProgram()
+		holder.requireLine(rewrite)
+		holder.waitForExit()
+	}
 }
