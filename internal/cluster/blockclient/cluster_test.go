@@ -165,6 +165,7 @@ func (c *fakeCluster) startNodes(count int) (addresses []string) {
 		node := &fakeNode{endpoint: endpoint, blocks: map[block.Hash][]byte{}, stamps: map[block.Hash]uint64{}}
 		storagepb.Put.Handle(endpoint.Server, node.put)
 		storagepb.Stamp.Handle(endpoint.Server, node.stamp)
+		storagepb.Check.Handle(endpoint.Server, node.check)
 		storagepb.Get.Handle(endpoint.Server, node.get)
 		storagepb.Probe.Handle(endpoint.Server, node.probe)
 		storagepb.ReportCorrupt.Handle(endpoint.Server,

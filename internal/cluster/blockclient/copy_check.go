@@ -12,49 +12,60 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
-// checkTimeout is how long a node may take to show one batch of copies.
-const checkTimeout = 2 * time.Second
+const (
+	// checkTimeout is how long a node may take to show one batch of copies.
+	checkTimeout = 2 * time.Second
+	// After checkHedgeDelay the other candidates are asked too. A put has probably bypassed an owner that is slow.
+	checkHedgeDelay = 100 * time.Millisecond
+)
 
 // CheckCopies reports for each of hashes whether three candidates show a copy now. It reads only their indexes.
 func (c *Client) CheckCopies(ctx context.Context, hashes []block.Hash) (hasCopies []bool) {
-	clusterMap := c.options.Maps.GetMap()
-	hasCopies = make([]bool, len(hashes))
-	c.checkCopiesOnNodes(ctx, hashes, hasCopies, clusterMap.GetOwners)
-	c.checkCopiesOnNodes(ctx, hashes, hasCopies, clusterMap.GetCandidates)
-	return hasCopies
-}
-
-// checkCopiesOnNodes sets further elements of hasCopies, from the answers of the nodes that listNodes returns.
-func (c *Client) checkCopiesOnNodes(
-	ctx context.Context, hashes []block.Hash, hasCopies []bool, listNodes func(placement.Group) []*placement.Node,
-) {
-	indexesByNode := make(map[*placement.Node][]int)
-	var remainingCount atomic.Int64
-	for index, hash := range hashes {
-		if !hasCopies[index] {
-			remainingCount.Add(1)
-			for _, node := range listNodes(placement.GetGroup(hash)) {
-				indexesByNode[node] = append(indexesByNode[node], index)
-			}
-		}
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	copyCounts := make([]atomic.Int32, len(hashes))
+	var completeCount atomic.Int64
 	recordCopy := func(index int) {
-		if copyCounts[index].Add(1) == placement.CopyCount {
-			if hasCopies[index] = true; remainingCount.Add(-1) == 0 {
-				cancel()
+		if copyCounts[index].Add(1) == placement.CopyCount && completeCount.Add(1) == int64(len(hashes)) {
+			cancel()
+		}
+	}
+	// askNodes asks about the blocks that lack copies so far.
+	askNodes := func(listNodes func(placement.Group) []*placement.Node) {
+		indexesByNode := make(map[*placement.Node][]int)
+		for index, hash := range hashes {
+			if copyCounts[index].Load() < placement.CopyCount {
+				for _, node := range listNodes(placement.GetGroup(hash)) {
+					indexesByNode[node] = append(indexesByNode[node], index)
+				}
 			}
 		}
-	}
-	var calls sync.WaitGroup
-	for node, indexes := range indexesByNode {
-		if !node.Down && !c.puts.isHung(node.ID, time.Now()) {
-			calls.Go(func() { c.findCopies(ctx, node, hashes, indexes, recordCopy) })
+		var calls sync.WaitGroup
+		for node, indexes := range indexesByNode {
+			if !node.Down && !c.puts.isHung(node.ID, time.Now()) {
+				calls.Go(func() { c.findCopies(ctx, node, hashes, indexes, recordCopy) })
+			}
 		}
+		calls.Wait()
 	}
-	calls.Wait()
+	clusterMap := c.options.Maps.GetMap()
+	askOtherCandidates := sync.OnceFunc(func() {
+		askNodes(func(group placement.Group) []*placement.Node {
+			owners := clusterMap.GetOwners(group)
+			return slices.DeleteFunc(clusterMap.GetCandidates(group),
+				func(node *placement.Node) bool { return slices.Contains(owners, node) })
+		})
+	})
+	hedge := time.AfterFunc(checkHedgeDelay, askOtherCandidates)
+	askNodes(clusterMap.GetOwners)
+	hedge.Stop()
+	askOtherCandidates() // This waits for a hedge that has started.
+
+	hasCopies = make([]bool, len(hashes))
+	for index := range hasCopies {
+		hasCopies[index] = copyCounts[index].Load() >= placement.CopyCount
+	}
+	return hasCopies
 }
 
 // findCopies calls recordCopy with those of indexes whose blocks node has, until a call fails.
