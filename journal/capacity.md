@@ -10,3 +10,5 @@ One machine has one disk, shares its cores between clients and servers, and allo
 3. Does the wave fail no job and keep its calls under 3 s with 600 storage nodes and 2,540 mounts, and what do failures at its peak cost?
    A rehearsal at 1/20 gives the rate for linear scaling.
 4. How does the wave compare with earlier releases and other systems when each node has its own cores and disk? That takes 17 machines.
+5. The full size ran slower than release 0.4.0 had on other machines. Is that the machines or the code? Release 0.5.0 and this one must alternate on
+   the same machines, at 1/5, which is the smallest size whose puts can bypass a slow machine and whose shards grant long leases.
