@@ -1,0 +1,7 @@
+# A mirror that had lost a snapshot's record passed `mirror verify`
+
+- **Found by** an independent model that damaged each kind of object in a target.
+- **Reproduction.** Push two snapshots to a directory, and delete the newer one's file under `records/`. `mirror verify` counts one snapshot and no damage.
+  `mirror restore` restores the older snapshot, whole, and exits with 0. A record with a changed byte is reported.
+- **Cause.** The listing of `records/` is the only list of snapshots, so a lost record looks like a push that ended before it wrote that record.
+- **Open.** A second object that names the newest record would reveal the loss of either one. No check of the target alone can reveal a rollback of both.
