@@ -15,25 +15,15 @@ const (
 	cpuShortageShare = 0.2
 )
 
-// isShortOfCPU applies that share to the processors in use only if the machine is busy. Otherwise it applies to all cores.
-func isShortOfCPU(usedCores float64, hasIdleCores bool) bool {
-	processorCount := runtime.GOMAXPROCS(0)
-	if hasIdleCores {
-		processorCount = runtime.NumCPU()
-	}
-	return usedCores >= cpuShortageShare*float64(processorCount)
-}
-
 func (host *Host) runCPUMonitor() {
-	var idle processors.IdleMonitor
 	previousCPUTime := processors.GetCPUTime()
 	for ctxtime.Sleep(host.ctx, cpuSampleInterval) {
 		cpuTime := processors.GetCPUTime()
-		isShort := isShortOfCPU((cpuTime-previousCPUTime).Seconds()/cpuSampleInterval.Seconds(), idle.SampleIdleCores())
+		share := (cpuTime - previousCPUTime).Seconds() / cpuSampleInterval.Seconds() / float64(runtime.GOMAXPROCS(0))
 		previousCPUTime = cpuTime
 		host.executor.submit(func() {
-			host.batcher.isEnabled = isShort
-			host.node.SetCPUShortage(isShort)
+			host.batcher.isEnabled = share >= cpuShortageShare
+			host.node.SetCPUShortage(host.batcher.isEnabled)
 		})
 	}
 }

@@ -23,10 +23,9 @@ const (
 	// processor. The queue also shows processors that are blocked in system calls or wait for a core.
 	maxUtilization = 0.85
 	maxQueueLength = 16
-	// It changes to what gives targetUtilization after windowSampleCount samples without such a reason.
-	// While the machine has idle cores, the shorter queues of idleTargetUtilization are worth their wake-ups.
-	targetUtilization, idleTargetUtilization = 0.65, 0.25
-	windowSampleCount                        = 20
+	// It falls to what gives targetUtilization after windowSampleCount samples without such a reason.
+	targetUtilization = 0.65
+	windowSampleCount = 20
 )
 
 // GetCPUTime returns the user and system time of this process.
@@ -40,7 +39,6 @@ func GetCPUTime() time.Duration {
 func AdaptCount(ctx context.Context) {
 	g := governor{maxCount: runtime.GOMAXPROCS(0), count: runtime.GOMAXPROCS(0)}
 	defer runtime.GOMAXPROCS(g.maxCount)
-	g.hasIdleCores = new(IdleMonitor).SampleIdleCores
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	for start, startCPUTime := time.Now(), GetCPUTime(); ctxtime.Sleep(ctx, sampleInterval); {
 		now, cpuTime := time.Now(), GetCPUTime()
@@ -53,8 +51,6 @@ func AdaptCount(ctx context.Context) {
 
 type governor struct {
 	count, maxCount int
-	// hasIdleCores may be nil.
-	hasIdleCores func() bool
 	// The window has the samples since the last decision.
 	windowLength    int
 	windowUsedCores float64
@@ -67,11 +63,7 @@ func (g *governor) recordSample(usedCores float64, runnableCount int) {
 	case usedCores > maxUtilization*float64(g.count) || runnableCount > maxQueueLength*g.count:
 		g.count = min(2*g.count, g.maxCount)
 	case g.windowLength == windowSampleCount:
-		target := targetUtilization
-		if g.hasIdleCores != nil && g.hasIdleCores() {
-			target = idleTargetUtilization
-		}
-		neededCount := int(math.Ceil(g.windowUsedCores / windowSampleCount / target))
+		neededCount := int(math.Ceil(g.windowUsedCores / windowSampleCount / targetUtilization))
 		g.count = min(max(neededCount, minCount), g.maxCount)
 	default:
 		return
