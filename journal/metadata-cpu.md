@@ -101,3 +101,55 @@ machine's first, `bench metadata` had a lone create at 0.86 ms without and 0.76 
 
 The aim was a third of the CPU time. No function is above 7%, and two thirds of the appends remain, because only a longer delay makes larger batches. On one disk the mean append takes under 2 ms,
 but most commits arrive during the long ones, behind block writes. Several appends in flight would break the rule that only the last record can be torn, and were not built.
+
+## Release 0.6.0: the remaining gap
+
+The aims were half the wave's CPU time and twice MooseFS's rate in every workload. Both are missed ([the table](../docs/reference/performance.md#every-workload-on-one-machine)).
+On an idle 32-core machine with tmpfs, a job of `wave --scale 0.25` costs the metadata nodes 17.3 to 17.9 ms, of 99 to 102 in all nodes and mounts. So even free metadata would save under a fifth.
+A job recalls leases 2.3 times when the machine is not overloaded, each at a handover between the manager and the job.
+
+### One mutation
+
+Timestamps in three processes, as medians of 2,000 creates and unlinks by one caller on tmpfs, on a machine with other work:
+
+| Step | µs |
+| --- | --: |
+| The client encodes and sends, and the leader's read returns | 62 |
+| Decoding, admission, leases and the proposal | 52 |
+| The Raft round and its envelope, until the follower's read returns | 84 |
+| The follower's round, append and acknowledgement, until the leader's read returns | 101 |
+| The commit and the apply | 70 |
+| The reply, until the caller runs | 81 |
+| **Total** | **450** |
+
+Each of the four `sendmsg` calls takes about 25 µs, and its receiver needs up to 25 more to run. No step dominates, and the four hops alone exceed the time of an unlink in MooseFS, which has two.
+
+### Tried
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Saves, block calls and term queries reuse goroutines | Stack growth was 3.6% of a mount's profile, and these caused nearly all of it. The gain was not measured by itself | Yes |
+| A mutation of an open file [carries its request for a reader lease](reader-leases.md#a-mounts-own-mutations) | `rsync`: 1.28 reads per file became 0.13 | Yes |
+| Profile-guided optimization | 240 and 240 jobs a second with it, and 239 and 248 without, at the same CPU time. It takes over 4 minutes of CPU time to compile | No |
+| One processor for every node, with one caller on a busy machine | 3 to 12% less latency and 24% less CPU time on the metadata nodes. But one sync or compaction would then delay every call | No |
+| A timer slack of 1 µs, `publish` on two mounts of a busy machine | Slower in four of five pairs | No |
+| Directories at depth 2 stay on their parent's shard, in the same runs | 5 to 34% faster in five pairs, because its renames then take one entry. Deeper directories have that already, and a site's projects would share a shard | No |
+| No batching, entries to all followers, and more processors while a fifth of the machine is idle (4ee5140c) | See below | No |
+
+The last was the main guess, because `publish` leaves half of the cores idle while the nodes count as short of CPU. Three alternating pairs on the idle machine, with tmpfs:
+
+| | Without | With |
+| --- | --- | --- |
+| `publish` on 8 mounts, per second | 1,114; 1,170; 1,177 | 1,195; 1,244; 1,199 |
+| Wave on 4 mounts, jobs a second | 160; 188; 192 | 183; 177; 182 |
+| Its mutation on the leader, ms | 1.95; 1.67; 1.58 | 1.20; 1.28; 1.20 |
+| The same in the mount | 3.87; 3.68; 3.66 | 3.47; 3.36; 3.24 |
+| The nodes' CPU per job, ms | 24.8; 21.5; 22.1 | 26.2; 26.5; 25.3 |
+
+So over half of a mutation's time in the wave is outside the leader's handler, probably in the wait for a processor or core at both ends. That is the next thing to measure.
+The manual's table is from the build with this change, because there was no time for another run. With 8 mounts the wave saturates the machine, where the two builds are the same.
+
+### The bound of `publish` on one machine
+
+A mount makes 1.5 creates and one rename per publication, under the locks of two directories that the rename holds together. They took 5.1 of the 6.2 ms
+between two publications of a mount. At the 0.45 ms of a lone mutation, and 0.7 across shards, 8 mounts would reach 3,300 a second with the same other costs.

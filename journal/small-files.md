@@ -13,7 +13,7 @@ A mutation takes two, one to the leader and one from there to a follower. A put 
 | --- | --: | --: | --- |
 | `tar x` as root | 7 | 6 | Create, chmod with the put beside it, commit |
 | `cp -r`, or `tar x` as another user | 5 | 5 | Create, put, commit |
-| `rsync -a` | 14 | 12 | Create, put, commit, utimes, a reader lease, chmod, rename |
+| `rsync -a` | 14 | 11 | Create, put, commit, utimes, chmod, rename |
 | `rm -r` | 2 | 2 | Unlink |
 | `rm -r` in a large directory | 3 | 2 | Unlink |
 | micromamba, unpacking | 8 | 6 | As `tar x` |
@@ -37,6 +37,8 @@ Milliseconds per file. Each pair is one run of both builds together on four core
 | Now | 18.7 | 13.9 | 33.1 | 5.5 |
 | 0.5.0 at 0.2 ms | 11.0 | 7.0 | 17.6 | 1.9 |
 | Now | 8.9 | 6.5 | 15.2 | 2.3 |
+
+With the [reader lease in the mutation](reader-leases.md#a-mounts-own-mutations), another such pair gave `rsync` 35.2 ms against 43.9 at 2 ms, and 11.4 against 13.4 at 0.2 ms.
 
 The slower `rm -r` did not recur: in two pairs of about 2,000 calls, the median unlink took 1.67 and 2.02 ms, against 1.81 and 2.15 in 0.5.0.
 
