@@ -111,6 +111,17 @@ without mounts or working directories then moved at most once a minute, which le
 - If the new name gets another node first, the old one is displaced. A later mount through its descriptor used to be invisible at the new name. Each LOOKUP of
   that name now reads the caller's mount table, and moves the displaced node if it has mounts. That is impossible if the new node has mounts too, and is not done if it is a working directory.
 
+### Renames that reuse names
+
+Three directories, one with a mount, were renamed and exchanged among six names beside three readers. The mount was detached in 3 of 18 runs of 12 s. Traces showed three causes:
+
+- A name had one record of a move, so the next directory that left it, or a second hop of one move, ended the protection of a slow LOOKUP. `departures` now has every key that a directory with mounts has left.
+- A move that was restarted from a name returned its node to a LOOKUP that held no dentry, which moved the directory back unnoticed. Such a LOOKUP now gets `EINTR`.
+- A reply to a revalidation changes the node's key, but moves nothing. A directory that has recently moved with mounts therefore keeps its node whatever a scan says.
+
+None of 24 runs then detached the mount. About 2% of their calls gave `EINTR` or `ENOMEM`, against about 1% before. A first version counted a running move as a mount at its former name, and two exchanged
+directories then refused each other's moves.
+
 ### The cost of scans
 
 A scan took 28 ms with 700 processes at a load average of 80, and one LOOKUP made up to six. Every mount and working directory needs a reference, and the kernel gives

@@ -62,6 +62,8 @@ type dentryMove struct {
 	followsFailure bool
 	// hasMounts is set if something was mounted on or below node at startTime.
 	hasMounts bool
+	// wasAtFormerKey is set if directoryNodes had node there at startTime.
+	wasAtFormerKey bool
 	// finished is closed once err, endTime and endRequestID are set.
 	finished chan struct{}
 	endTime  time.Time
@@ -70,6 +72,12 @@ type dentryMove struct {
 	replyTime atomic.Pointer[time.Time]
 	// endRequestID exceeds the ids of all requests that the kernel sent while the dentry had its former key.
 	endRequestID atomic.Uint64
+}
+
+// departure says that the dentry of a move with mounts may have been at a key.
+type departure struct {
+	dentryKey
+	move *dentryMove
 }
 
 // moveHelper is a child process that moves node to path.
@@ -83,6 +91,9 @@ type dentryMoves struct {
 	// mu serializes the changes of byFormerKey.
 	mu          sync.Mutex
 	byFormerKey table[dentryKey, *dentryMove]
+	// departures has each key that a directory with mounts has recently left. A key can have several, unlike in
+	// byFormerKey, because a slow LOOKUP can hold the dentry of any of them.
+	departures table[departure, struct{}]
 	// helpers has the running child processes. lastHelperRequestID is the id of their latest LOOKUP.
 	helpers             table[threadID, moveHelper]
 	lastHelperRequestID atomic.Uint64
@@ -120,6 +131,24 @@ func (m *dentryMoves) hasRecentMove(number ids.Inode) bool {
 	return false
 }
 
+// hasMovedWithMounts reports whether directory has had mounts at a move within moveRetention.
+func (m *dentryMoves) hasMovedWithMounts(directory *kernelNode) bool {
+	for left := range m.departures.All {
+		if left.move.node == directory {
+			return true
+		}
+	}
+	return false
+}
+
+// addMove records a move from former. The caller holds mu.
+func (m *dentryMoves) addMove(former dentryKey, move *dentryMove) {
+	m.byFormerKey.replace(former, move)
+	if move.hasMounts {
+		m.departures.replace(departure{former, move}, struct{}{})
+	}
+}
+
 // mayAffectLookup reports whether a recent move may concern the LOOKUP requestID of a dentry key.
 func (m *dentryMoves) mayAffectLookup(at dentryKey, requestID uint64) bool {
 	for former, move := range m.byFormerKey.All {
@@ -142,6 +171,11 @@ func (m *dentryMoves) findHelperNode(thread threadID) *kernelNode {
 func (m *dentryMoves) recordReply(directory *kernelNode, former dentryKey) {
 	if move := m.findMove(former); move != nil && move.node == directory {
 		move.replyTime.CompareAndSwap(nil, new(time.Now()))
+	}
+	for left := range m.departures.All {
+		if left.move.node == directory && !left.move.isFinished() {
+			m.departures.replace(departure{former, left.move}, struct{}{})
+		}
 	}
 }
 
@@ -171,15 +205,12 @@ func (m *dentryMoves) hasLeftDuring(requestID uint64, directory *kernelNode, anc
 // mayHideMounts reports whether a move with mounts may have crossed a dentry key during a scan that began at
 // scanTime. Such a scan can read the mount tables before the move, and compare them with the path after it.
 func (m *dentryMoves) mayHideMounts(at dentryKey, scanTime time.Time) bool {
-	if m.byFormerKey.size.Load() == 0 {
-		return false
-	}
 	overlaps := func(other *dentryKey) bool {
 		return mountpoint.IsWithin(other.getPath(), at.getPath()) || mountpoint.IsWithin(at.getPath(), other.getPath())
 	}
-	for former, move := range m.byFormerKey.All {
-		if move.hasMounts && (!move.isFinished() || !move.endTime.Before(scanTime)) &&
-			(overlaps(&former) || overlaps(move.node.dentryKey.Load())) {
+	for left := range m.departures.All {
+		if move := left.move; (!move.isFinished() || !move.endTime.Before(scanTime)) &&
+			(overlaps(&left.dentryKey) || overlaps(move.node.dentryKey.Load())) {
 			return true
 		}
 	}
@@ -187,6 +218,11 @@ func (m *dentryMoves) mayHideMounts(at dentryKey, scanTime time.Time) bool {
 }
 
 func (m *dentryMoves) removeExpired(now time.Time) {
+	for left := range m.departures.All {
+		if now.Sub(left.move.startTime) > moveRetention {
+			m.departures.remove(left)
+		}
+	}
 	for thread, call := range m.restartedCalls.All {
 		if procfs.HasExited(thread) {
 			m.restartedCalls.removeValue(thread, call)
@@ -215,10 +251,10 @@ func (m *dentryMove) mayFollow(requestID uint64) bool {
 	return m != nil && requestID < m.endRequestID.Load()
 }
 
-// certainlyFollows reports whether the dentry had not left its former key at requestTime.
+// certainlyFollows reports whether the dentry was still at its former key at requestTime.
 func (m *dentryMove) certainlyFollows(requestTime time.Time) bool {
 	replyTime := m.replyTime.Load()
-	return replyTime != nil && requestTime.Before(*replyTime)
+	return m.wasAtFormerKey && replyTime != nil && requestTime.Before(*replyTime)
 }
 
 // waitForSuccess reports whether the dentry of move has left its former key within moveTimeout. at is zero, or the
@@ -254,7 +290,8 @@ func (m *dentryMoves) isMovingThrough(directory *kernelNode, path string) bool {
 func (fs *fileSystem) startMove(
 	directory *kernelNode, former dentryKey, destination moveDestination, requestTime time.Time,
 ) *dentryMove {
-	hasMounts := destination == toCurrentPath && fs.hasMounts(former, requestTime)
+	hasMounts := destination == toCurrentPath &&
+		(fs.moves.hasMovedWithMounts(directory) || fs.hasMounts(former, requestTime))
 	fs.moves.mu.Lock()
 	defer fs.moves.mu.Unlock()
 	move := &dentryMove{node: directory, startTime: time.Now(), hasMounts: hasMounts, finished: make(chan struct{})}
@@ -264,8 +301,9 @@ func (fs *fileSystem) startMove(
 		}
 		move.followsFailure = previous.err != nil
 	}
+	move.wasAtFormerKey = fs.directoryNodes.get(former) == directory
 	move.endRequestID.Store(math.MaxUint64)
-	fs.moves.byFormerKey.replace(former, move)
+	fs.moves.addMove(former, move)
 	go func() {
 		defer close(move.finished)
 		ctx, cancel := context.WithTimeout(fs.requests.Context(), moveTimeout)

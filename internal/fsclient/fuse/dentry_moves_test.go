@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"math"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,11 +31,13 @@ func newDirectoryTree() directoryTree {
 }
 
 // beginMove records a running move of /old to /new, whose LOOKUP has been answered.
-func (tree directoryTree) beginMove() *dentryMove {
+func (tree directoryTree) beginMove(hasMounts bool) *dentryMove {
 	former := *tree.directory.dentryKey.Load()
-	move := &dentryMove{node: tree.directory, startTime: time.Now(), finished: make(chan struct{})}
+	move := &dentryMove{
+		node: tree.directory, startTime: time.Now(), hasMounts: hasMounts, finished: make(chan struct{}),
+	}
 	move.endRequestID.Store(math.MaxUint64)
-	tree.fs.moves.byFormerKey.replace(former, move)
+	tree.fs.moves.addMove(former, move)
 	tree.fs.moves.recordReply(tree.directory, former)
 	tree.fs.directoryNodes.remove(former)
 	tree.fs.setDentryKey(tree.directory, dentryKey{tree.root, "new"})
@@ -68,8 +71,7 @@ func TestRenamedFileTakesItsUseToTheDestination(t *testing.T) {
 
 func TestScanThatOverlapsAMoveCountsItsMountsAtBothPaths(t *testing.T) {
 	tree := newDirectoryTree()
-	move := tree.beginMove()
-	move.hasMounts = true
+	move := tree.beginMove(true)
 	affected := []dentryKey{{tree.root, "old"}, {tree.root, "new"}, {tree.directory, "child"}}
 	for _, at := range affected {
 		require.True(t, tree.fs.hasMounts(at, time.Now()), at.getPath())
@@ -88,7 +90,7 @@ func TestScanThatOverlapsAMoveCountsItsMountsAtBothPaths(t *testing.T) {
 func TestUninspectedLookupOfANameThatAMoveMayHaveChangedIsInterrupted(t *testing.T) {
 	const endRequestID = 100
 	tree := newDirectoryTree()
-	tree.beginMove().endRequestID.Store(endRequestID)
+	tree.beginMove(false).endRequestID.Store(endRequestID)
 	lookUp := func(requestID uint64, name string) (fuse.Status, bool) {
 		ctx := &requestContext{fs: tree.fs, id: requestID}
 		state := metaclient.State{InodeState: new(namespacepb.InodeState)}
@@ -102,4 +104,29 @@ func TestUninspectedLookupOfANameThatAMoveMayHaveChangedIsInterrupted(t *testing
 	require.False(t, isAnswered, "the kernel has sent this request after the move")
 	_, isAnswered = lookUp(endRequestID-1, "other")
 	require.False(t, isAnswered)
+}
+
+func TestLookupThatMayHoldAMovedDentryWithMountsIsInterrupted(t *testing.T) {
+	const endRequestID = 100
+	tree := newDirectoryTree()
+	tree.directory.inode = &inode{number: 1}
+	move := tree.beginMove(true)
+	// The directory leaves /new during the same move, and another one with a finished move has left /old too.
+	tree.fs.moves.recordReply(tree.directory, dentryKey{tree.root, "new"})
+	tree.fs.directoryNodes.remove(dentryKey{tree.root, "new"})
+	tree.fs.setDentryKey(tree.directory, dentryKey{tree.root, "newest"})
+	other := &dentryMove{node: &kernelNode{inode: &inode{number: 2}}, finished: make(chan struct{})}
+	tree.fs.moves.addMove(dentryKey{tree.root, "old"}, other)
+	move.replyTime.Store(nil) // No LOOKUP has a changed name.
+	move.endRequestID.Store(endRequestID)
+	close(move.finished)
+	close(other.finished)
+	for _, name := range []string{"old", "new"} {
+		for requestID, isInterrupted := range map[uint64]bool{endRequestID - 1: true, endRequestID + 1: false} {
+			ctx := &requestContext{fs: tree.fs, id: requestID, startTime: time.Now()}
+			_, isAnswered := tree.fs.moveDisplacedDirectory(ctx, new(fuse.InHeader), dentryKey{tree.root, name},
+				metaclient.State{}, syscall.ENOENT, nil)
+			require.Equal(t, isInterrupted, isAnswered, "request %d for %s", requestID, name)
+		}
+	}
 }

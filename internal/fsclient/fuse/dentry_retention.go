@@ -72,11 +72,43 @@ func (fs *fileSystem) moveDisplacedDirectory(
 	if readErr != nil && !errors.Is(readErr, syscall.ENOENT) {
 		return fuse.OK, false
 	}
+	current := ids.Inode(state.GetAttributes().GetInode())
+	if status, isAnswered := fs.replyForRenamedName(ctx, header, at, current, out); isAnswered {
+		return status, true
+	}
+	return fuse.EINTR, fs.mayHoldMovedMounts(ctx, at, current)
+}
+
+// mayHoldMovedMounts reports whether a LOOKUP may revalidate the dentry of a directory with mounts that is not the
+// inode current, although directoryNodes has that directory elsewhere.
+func (fs *fileSystem) mayHoldMovedMounts(ctx *requestContext, at dentryKey, current ids.Inode) bool {
+	for left := range fs.moves.departures.All {
+		if left.dentryKey != at || left.move.node.inode.number == current {
+			continue
+		}
+		if left.move.mayFollow(ctx.id) {
+			return true
+		}
+		// The kernel moves no dentry for a LOOKUP that it has sent as a revalidation.
+		if fs.directoryNodes.get(at) == nil && fs.findsMounts(at, ctx.startTime) {
+			if !fs.moves.mayHideMounts(at, ctx.startTime) { // Otherwise a running move may take them away.
+				fs.startMove(left.move.node, at, toCurrentPath, ctx.startTime)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// replyForRenamedName is moveDisplacedDirectory for the known node and the latest move of a dentry key, at which
+// the shard has the inode current, or 0.
+func (fs *fileSystem) replyForRenamedName(
+	ctx *requestContext, header *fuse.InHeader, at dentryKey, current ids.Inode, out *fuse.EntryOut,
+) (_ fuse.Status, isAnswered bool) {
 	replyAfterNewMove := func(directory *kernelNode, destination moveDestination) (fuse.Status, bool) {
 		move := fs.startMove(directory, at, destination, ctx.startTime)
 		return fs.replyAfterMove(ctx, header, at, move, ctx.startTime, out)
 	}
-	current := ids.Inode(state.GetAttributes().GetInode())
 	if directory := fs.directoryNodes.get(at); directory != nil && directory.inode.number != current &&
 		fs.getUse(directory) != 0 {
 		fs.requests.EnsureReader()
@@ -194,6 +226,9 @@ func (fs *fileSystem) findMovedNode(thread threadID, number ids.Inode, at dentry
 	if i == nil || isKnown && !i.hasDisplacedNode.Load() {
 		return nil
 	}
+	if n := fs.findNodeWithMovedMounts(number, at, isKnown); n != nil {
+		return n
+	}
 	hasDisplacedNode := false
 	for _, n := range slices.Backward(fs.listNodes(number)) {
 		former := n.dentryKey.Load()
@@ -226,6 +261,21 @@ func (fs *fileSystem) findMovedNode(thread threadID, number ids.Inode, at dentry
 	}
 	if isKnown && !hasDisplacedNode {
 		i.hasDisplacedNode.Store(false)
+	}
+	return nil
+}
+
+// findNodeWithMovedMounts is findMovedNode for a directory that has recently moved with mounts. A scan could miss
+// those, because the kernel may have the directory at another key than its node has.
+func (fs *fileSystem) findNodeWithMovedMounts(number ids.Inode, at dentryKey, isKnown bool) *kernelNode {
+	if isKnown || fs.moves.departures.size.Load() == 0 {
+		return nil
+	}
+	for _, n := range fs.listNodes(number) {
+		if fs.moves.hasMovedWithMounts(n) && !slices.Contains(at.parent.listAncestry(), n) {
+			fs.startMove(n, *n.dentryKey.Load(), toCurrentPath, time.Now())
+			return n
+		}
 	}
 	return nil
 }

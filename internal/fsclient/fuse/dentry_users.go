@@ -120,19 +120,23 @@ func (s *mountScanner) scanMounts(device uint64, minStartTime time.Time) *procfs
 // hasMounts reports whether something is mounted on or below a dentry key, in any visible mount namespace, at an
 // instant after requestTime.
 func (fs *fileSystem) hasMounts(at dentryKey, requestTime time.Time) bool {
+	if n := fs.directoryNodes.get(at); n != nil && fs.getUse(n) == 0 && !fs.moves.mayHideMounts(at, time.Time{}) {
+		return false
+	}
+	return fs.findsMounts(at, requestTime) || fs.moves.mayHideMounts(at, requestTime)
+}
+
+// findsMounts is hasMounts that can miss the mounts of a moving directory.
+func (fs *fileSystem) findsMounts(at dentryKey, requestTime time.Time) bool {
 	device, err := fs.getDevice()
 	if err != nil {
 		return false
 	}
-	if n := fs.directoryNodes.get(at); n != nil && fs.getUse(n) == 0 && !fs.moves.mayHideMounts(at, time.Time{}) {
-		return false
-	}
 	path := at.getPath()
 	scan := fs.mountScanner.scanMounts(device, requestTime)
-	isWithinPath := func(mountPoint string) bool {
+	return slices.ContainsFunc(scan.MountPoints, func(mountPoint string) bool {
 		return mountpoint.IsWithin(mountPoint, path) || mountpoint.IsWithin(mountPoint, at.getPath())
-	}
-	return slices.ContainsFunc(scan.MountPoints, isWithinPath) || fs.moves.mayHideMounts(at, scan.StartTime)
+	})
 }
 
 // seesMounts is hasMounts for the mount namespace of thread. It needs no scan.
