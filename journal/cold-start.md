@@ -48,3 +48,30 @@ Pausing a mount during the set-up did not reproduce it, because no recall waited
 
 The spontaneous runs kept no record of their recalls, so this shows a sufficient cause. The cost: a client with a round trip of 100 ms now delays
 another's change once in 3 s instead of once in 30 s.
+
+## The collapse beyond 5,000 clients
+
+The guess above was right. Once replies take about a second, each brings an expired lease, every path component is a call, and the queue never drains.
+
+| Option | Judgement |
+| --- | --- |
+| The leader reports its queueing time, which the client adds to the lease | It cannot see the time in socket buffers, and a path over three shards still outlasts 1 s. Not built |
+| Long leases for a bursting subtree | They need a logged filter and 256 counted holders, and would help only this one load. Not built |
+| A duration that grows with the holders | Every failover of a large cluster would pay for it. Not built |
+| **Four times the median latency that holders report, up to 6 s** | Chosen. It uses the logged duration that transfers already change. A failure during overload costs up to 6 s |
+
+Three metadata machines of 4 cores, and clients on 12 or 24 others. The figures are the longest `stat` in seconds, on the median and the worst client machine.
+
+| Clients | Before | Longer leases | Also repeated dials and the bounded scan |
+| --- | --- | --- | --- |
+| 2,540 | 1.1 / 1.5 (other machines) | | 0.9 / 3.3; 0.9 / 2.1 |
+| 5,000 | 7.6 / 9.1 (other machines); 2.2 / 4.2 | 3.5 / 5.4 | 2.0 / 7.6 |
+| 9,000 | Twice no result within 25 s | 8.8 / 9.5 | 6.4 / 17; 10 / 16 |
+| 10,000 | No result within 85 s; 26 / 28 with 12 nodes | No result within 25 s | |
+
+The longer leases end the collapse at 9,000, and show no gain at 5,000. The last column shows no further gain: one client machine had scheduling delays of up to 3.5 s.
+The scan was that of all clients in the admission controller, 7 to 8% of a node's CPU time. A node refuses a handshake after 5 s, so a failed advance dial is now repeated.
+10,000 clients exceed half of the machines' 20,000 descriptors, so the nodes probably closed idle connections; half of two nodes' time was in handshakes.
+
+What remains is linear: about 20 `GetInode` calls per client, and one handshake per client and node. Reading a leaf directory once for all clients would save about 12%.
+A planned transfer still shortens the leases of an overloaded shard, which is the wrong direction. Keeping them would make the successor wait up to 6 s, and was not tried.
