@@ -122,6 +122,8 @@ Three directories, one with a mount, were renamed and exchanged among six names 
 None of 24 runs then detached the mount. About 2% of their calls gave `EINTR` or `ENOMEM`, against about 1% before. A first version counted a running move as a mount at its former name, and two exchanged
 directories then refused each other's moves.
 
+The fault is still open. With one metadata node, and four such clusters at once on a busy machine, 2 of 9 later runs detached the mount. Their cause was not traced.
+
 ### The cost of scans
 
 A scan took 28 ms with 700 processes at a load average of 80, and one LOOKUP made up to six. Every mount and working directory needs a reference, and the kernel gives
