@@ -32,4 +32,4 @@ of a push. A test by hand found that a mount's key could write the location and 
 ## Not done
 
 A restore remembers each inode that it creates, in order to remove a partial tree, so its memory grows with the number of files. An interrupted
-restore creates all files again, and saves only the download of large blocks. Nothing detects the removal of a whole root record from a target.
+restore creates all files again, and saves only the download of large blocks.

@@ -204,6 +204,32 @@ func TestMirrorStaysCompleteWhenInterruptedAtEveryRequest(t *testing.T) {
 	}
 }
 
+// confirmationBytes is the nonce and the tag of the empty record that confirms a root. No restore needs that record.
+const confirmationBytes = 12 + 16
+
+func TestMirrorThatLostItsNewestRootRestoresNoOlderSnapshot(t *testing.T) {
+	f := startMirrorFixture(t)
+	writeFiles(t, f.files, "/data", 1)
+	f.createSnapshot("/data", "first")
+	writeFiles(t, f.files, "/data/later", 1)
+	digest := f.createSnapshot("/data", "second")
+	f.requireMirror("push", "/data", "TARGET")
+	opened := f.openTarget()
+	newest, err := mirror.FindNewestRoot(t.Context(), opened, mirror.Selector{})
+	require.NoError(t, err)
+	require.NoError(t, opened.DeleteRecord(t.Context(), newest.ID))
+
+	f.requireMirrorFailure(10, "the target has lost it", "verify", "TARGET")
+	f.requireMirrorFailure(1, "the target has lost it", "restore", "TARGET", "/restored")
+	f.requireMirror("push", "/data", "TARGET")
+	f.requireMirror("restore", "TARGET", "/restored")
+	require.Equal(t, digest, f.computeDigest("/restored"))
+
+	require.NoError(t, opened.DeleteRecord(t.Context(), newest.ID))
+	f.requireMirror("delete", "TARGET", newest.ID)
+	f.requireMirror("verify", "TARGET")
+}
+
 func TestDamagedMirrorFailsVerifyAndRestoreUntilItIsRepaired(t *testing.T) {
 	f := startMirrorFixture(t)
 	writeFiles(t, f.files, "/data", 2)
@@ -213,6 +239,9 @@ func TestDamagedMirrorFailsVerifyAndRestoreUntilItIsRepaired(t *testing.T) {
 	damageCount := 0
 	require.NoError(t, filepath.WalkDir(f.options.Location, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || filepath.Dir(path) == f.options.Location {
+			return err
+		}
+		if info, err := entry.Info(); err != nil || info.Size() == confirmationBytes {
 			return err
 		}
 		for _, damage := range damages {

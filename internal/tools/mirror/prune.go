@@ -41,8 +41,10 @@ func DeleteSnapshots(ctx context.Context, target Target, path string, names []st
 			}
 		}
 		for id := range isDeleted {
-			if err := target.DeleteRecord(ctx, id); err != nil {
-				return err
+			for _, record := range []string{confirmationPrefix + id, id} {
+				if err := target.DeleteRecord(ctx, record); err != nil {
+					return err
+				}
 			}
 		}
 		result.SnapshotCount = len(isDeleted)

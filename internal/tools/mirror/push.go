@@ -100,7 +100,12 @@ func (p *pusher) listSelectedSnapshots() (roots []Root) {
 func (p *pusher) pushSnapshot(ctx context.Context, root Root, recorded []Root) (isSent bool, err error) {
 	done := &snapshotpb.Mirror{Location: p.Location, KeyFile: p.KeyFile, PushedTimeNs: root.Snapshot.TimeNs}
 	isSame := func(other Root) bool { return other.ID == root.ID && other.Err == nil }
-	if !p.IsRepair && slices.ContainsFunc(recorded, isSame) {
+	if index := slices.IndexFunc(recorded, isSame); !p.IsRepair && index >= 0 {
+		if !recorded[index].isConfirmed {
+			if err := p.Target.PutRecord(ctx, confirmationPrefix+root.ID, nil); err != nil {
+				return false, err
+			}
+		}
 		p.base = root.Snapshot.Root
 		return false, p.confirmMirror(ctx, root.Series, done)
 	}
@@ -124,6 +129,9 @@ func (p *pusher) pushSnapshot(ctx context.Context, root Root, recorded []Root) (
 	encoded, err := root.MarshalVT()
 	if err == nil {
 		err = p.Target.PutRecord(ctx, root.ID, encoded)
+	}
+	if err == nil {
+		err = p.Target.PutRecord(ctx, confirmationPrefix+root.ID, nil)
 	}
 	if err != nil {
 		return false, err

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -26,6 +27,9 @@ import (
 
 const (
 	rootPrefix = "root-"
+	// confirmationPrefix and a root's ID name an empty record, which is written after that root and
+	// deleted before it. It distinguishes a lost root from one that was never recorded.
+	confirmationPrefix = "confirmed-"
 	// transferParallelism is the number of concurrent requests to a target.
 	transferParallelism = 32
 )
@@ -52,6 +56,8 @@ type Root struct {
 	*snapshotpb.MirrorRoot
 	// Err is the reason for which the record cannot be read.
 	Err error
+
+	isConfirmed bool
 }
 
 func makeRootID(series uint64, snapshot *snapshotpb.Snapshot) string {
@@ -68,16 +74,24 @@ func listRecords(ctx context.Context, target Target, prefix string) ([]string, e
 
 // ListRoots returns the snapshots at target, oldest first.
 func ListRoots(ctx context.Context, target Target) ([]Root, error) {
-	names, err := listRecords(ctx, target, rootPrefix)
+	records, err := target.ListRecords(ctx)
 	if err != nil {
 		return nil, err
 	}
+	confirmations := make(map[string]bool)
+	for _, record := range records {
+		if id, isConfirmation := strings.CutPrefix(record, confirmationPrefix); strings.HasPrefix(id, rootPrefix) {
+			confirmations[id] = confirmations[id] || isConfirmation
+		}
+	}
+	names := slices.Sorted(maps.Keys(confirmations))
 	roots := make([]Root, len(names))
 	var reads errgroup.Group
 	reads.SetLimit(transferParallelism)
 	for index, name := range names {
 		reads.Go(func() error {
 			roots[index] = readRoot(ctx, target, name)
+			roots[index].isConfirmed = confirmations[name]
 			return ctx.Err()
 		})
 	}
@@ -101,6 +115,12 @@ func ListRoots(ctx context.Context, target Target) ([]Root, error) {
 func readRoot(ctx context.Context, target Target, id string) Root {
 	record := new(snapshotpb.MirrorRoot)
 	encoded, err := target.GetRecord(ctx, id)
+	if errors.Is(err, fs.ErrNotExist) {
+		// The error remains ErrNotExist only if a concurrent deletion has removed both records.
+		if _, err = target.GetRecord(ctx, confirmationPrefix+id); err == nil {
+			err = errors.New("the target has lost it")
+		}
+	}
 	if err == nil {
 		err = record.UnmarshalVT(encoded)
 	}
