@@ -44,3 +44,10 @@ The control leader declared 61 storage nodes impaired in the first run and only 
 The target's mix reached 82%, 56% and 54% of its reads. The plateau was 540 to 580 MB/s at both sizes, so the whole-run figure mostly measures the slowest client.
 
 **Mistakes.** The first cold-start series started its clients before the tree existed. The first metadata series had 35% mutations, because leases answered most reads.
+
+## 17 machines
+
+[performance.md](../docs/reference/performance.md#the-wave) has the runs. Their order was MooseFS, CephFS, the baseline, 0.5.0, the baseline, 0.6.0, MooseFS, 0.5.0, 0.6.0, 0.5.0,
+0.6.0, the baseline, MooseFS, 0.6.0 and 0.5.0. The last pair was added because the first three runs of 0.6.0 had the lower median. Its two slow runs were next to the
+baseline's two slow runs, which suggests the hosts, but steal time was not recorded. An earlier run of 0.6.0 was stopped without a report after 60 s, because the script's fixed
+time slots were too short. CephFS printed its report just before its limit of 150 s ended the command, and was not repeated. The runs at 1/5 overlapped the first six, on other machines.
