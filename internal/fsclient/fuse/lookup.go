@@ -298,7 +298,7 @@ func (fs *fileSystem) fillEntryWithAttributes(
 
 // replyWithLink gives the kernel another reference to n, which has got a new name.
 func (fs *fileSystem) replyWithLink(ctx context.Context, n *kernelNode, thread threadID, out *fuse.EntryOut) error {
-	attributes, err := n.getSettledAttributes(ctx)
+	attributes, err := n.getAttributesUnderLock(ctx)
 	if err == nil {
 		n.inode.mu.Lock()
 		defer n.inode.mu.Unlock()

@@ -32,7 +32,7 @@ type kernelNode struct {
 
 	// dentryKey belongs to a directory other than the root. Reading it needs no lock.
 	dentryKey atomic.Pointer[dentryKey]
-	// sealed is set if the node was reached in a sealed tree. A directory keeps that seal for good.
+	// sealed is set if the node was reached in a sealed tree. A directory keeps that seal permanently.
 	sealed atomic.Pointer[sealedtree.Node]
 	// use is the directoryUse of a directory.
 	use atomic.Uint32

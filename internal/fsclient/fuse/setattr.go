@@ -40,7 +40,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	}
 	// After a truncate by path, a node with readers still replies with their size.
 	// The new size would make the kernel cut their pages (F1).
-	attributes, err := n.getSettledAttributes(ctx)
+	attributes, err := n.getAttributesUnderLock(ctx)
 	if err == nil {
 		fs.fillAttributeReply(n, threadID(input.Pid), attributes, false, out)
 	}
