@@ -21,26 +21,26 @@ In the later runs of the first three, the cluster grows from 2 shards, one split
 
 ## Promises and counts
 
-34 runs on successive commits recorded 768,128 operations and 2,028 faults. 
+38 runs on successive commits recorded 880,485 operations and 2,232 faults. The last four, on commit 9cc2e92a, had no violation.
 
 | Promise | Check | Operations |
 | --- | --- | --: |
-| Creates, renames and unlinks are linearizable, also in large directories | A search for a linearization of names, listings and moves of directories | 266,647 |
-| So are modes, owners, times, attributes and permissions | The same | 49,245 |
-| An open sees the last save, as one whole version | Each file is a register of unique values, written by `close`, `fsync`, `msync`, copies and renames, and read by `read`, `mmap` and `sendfile` | 126,978 |
+| Creates, renames and unlinks are linearizable, also in large directories | A search for a linearization of names, listings and moves of directories | 304,550 |
+| So are modes, owners, times, attributes and permissions | The same | 56,391 |
+| An open sees the last save, as one whole version | Each file is a register of unique values, written by `close`, `fsync`, `msync`, copies and renames, and read by `read`, `mmap` and `sendfile` | 148,057 |
 | S3 clients and mounts see each other's changes at once | Puts, copies, multipart uploads and gets use such registers with the mounts. An ETag matches the bytes | Included above |
-| Saved data survives, and garbage collection and coding drop no block in use | Files with repeated contents are saved, deleted and read | 82,415 |
-| Appends occur once and in order | The final log against each append and read | 28,059 |
-| Locks exclude, and lose no update | `flock`, `fcntl`, lock files and SQLite | 50,446 |
-| A snapshot has one instant and never changes; a mirror restores it | Two totally ordered chains of saves and renames through random mounts. Each restore must be a prefix that was current during the command | 74,694, with 826 snapshots |
-| A sealed tree is immutable, and is current on every mount after `unseal` | Writers and readers run through cycles of both commands | 37,797, with 837 seals |
-| In a shared directory one mount writes, and its opens are coherent | Increments without a lock between mounts | 29,295 |
-| Parallel writers of a new file merge, and no partial update is lost silently | Four mounts write disjoint ranges of new and of existing files | 16,376 |
-| A cap holds, and fails no call | The rate of a user with 20 calls a second, over four mounts | 5,509 |
-| An erased file is on no disk | One command erases 150 paths with history. A search of all node files finds markers of their bytes before it, and none of their bytes or names afterwards | 11 erasures |
-| A split fails no call and changes nothing | All checks above, and a project's usage against its files | 254 splits |
-| A minority refuses | No answer on its mount once the lease has expired | 16 partitions |
-| A reload and tolerated faults fail no call | Every error needs a documented cause | 272 reloads |
+| Saved data survives, and garbage collection and coding drop no block in use | Files with repeated contents are saved, deleted and read | 94,578 |
+| Appends occur once and in order | The final log against each append and read | 32,084 |
+| Locks exclude, and lose no update | `flock`, `fcntl`, lock files and SQLite | 57,746 |
+| A snapshot has one instant and never changes; a mirror restores it | Two totally ordered chains of saves and renames through random mounts. Each restore must be a prefix that was current during the command | 85,569, with 936 snapshots |
+| A sealed tree is immutable, and is current on every mount after `unseal` | Writers and readers run through cycles of both commands | 42,845, with 945 seals |
+| In a shared directory one mount writes, and its opens are coherent | Increments without a lock between mounts | 33,442 |
+| Parallel writers of a new file merge, and no partial update is lost silently | Four mounts write disjoint ranges of new and of existing files | 18,296 |
+| A cap holds, and fails no call | The rate of a user with 20 calls a second, over four mounts | 6,128 |
+| An erased file is on no disk | One command erases 150 paths with history. A search of all node files finds markers of their bytes before it, and none of their bytes or names afterwards | 14 erasures |
+| A split fails no call and changes nothing | All checks above, and a project's usage against its files | 301 splits |
+| A minority refuses | No answer on its mount once the lease has expired | 17 partitions |
+| A reload and tolerated faults fail no call | Every error needs a documented cause | 310 reloads |
 
 **The checker can fail.** After a run it alters single replies of the record in 28 ways, such as a stale read, a lost append, a snapshot of
 two instants or a write below a seal. It must detect each one, and does. Two alterations sometimes left a legal record, and were made stronger.
@@ -55,7 +55,7 @@ No record had a lost save, wrong bytes or a stale answer. The run with the first
 | `backup create` failed beside a series of splits | Fixed: a backup defers new splits |
 | `backup create` fails if a metadata node stops while it reads the shards | Open, as in 0.5.0. The error is clear |
 | A log without `O_APPEND` got `EIO` after an extension and a truncation on its mount, in 82 of 700 random programs | Fixed |
-| After a change to the appenders' leases, `mmap` of a rewritten file gave `ENODEV` beside an idle descriptor | Fixed. Its author had found it first. 9,600 cases then passed |
+| After a change to the appenders' leases, `mmap` of a rewritten file gave `ENODEV` beside an idle descriptor | Already fixed when the check found it. 9,600 cases then passed |
 | Lookups gave `ENOMEM` or `EINTR` in 32 of 13,800 calls beside renames of a directory with a mount, at 0.3 s between renames | A known issue, whose entry was too narrow |
 | Each killed client delays `seal` until its session expires. A kill every 10 s beside changes of leader delayed it for over 100 s | Open. The manual states the wait for one client |
 | The simulator does not detect a longer lease that is not logged, or a logged duration that is lowered early | Open. The unit tests of package `lease` detect both |
