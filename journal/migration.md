@@ -24,5 +24,11 @@ The targets were five times `rsync -a` through a mount on small files, and the m
 | Two | 57.2 | 9.2 | 5.9 | 4.5 |
 | Two, while the load rose | 66.6 | 23.5 | 6.2 | 11.1 |
 
-The last run missed both targets. On an idle machine, `rsync` did not finish within a timeout of about 90 s in three runs, so there are no figures from one.
-With 300 files it takes as long with release 0.5.0.
+The last run missed both targets. An idle machine of 32 cores, with the cluster on tmpfs, then gave these seconds in three runs:
+
+| `rsync -a`, 2,000 files | `put --archive` | `cp`, 1 GiB | `put --archive` |
+| --- | --- | --- | --- |
+| 13.0, 12.7, 14.0 | 0.66, 0.62, 0.63 | 1.9, 1.9, 2.0 | 3.0, 0.86, 0.89 |
+
+That is 20 times `rsync`, and in the median twice the rate of `cp`. The first large copy, on a machine that had just started, was slower than `cp`.
+With release 0.5.0, `rsync` took 14.6, 15.1 and 13.1 s.
