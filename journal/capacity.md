@@ -51,3 +51,7 @@ The target's mix reached 82%, 56% and 54% of its reads. The plateau was 540 to 5
 0.6.0, the baseline, MooseFS, 0.6.0 and 0.5.0. The last pair was added because the first three runs of 0.6.0 had the lower median. Its two slow runs were next to the
 baseline's two slow runs, which suggests the hosts, but steal time was not recorded. An earlier run of 0.6.0 was stopped without a report after 60 s, because the script's fixed
 time slots were too short. CephFS printed its report just before its limit of 150 s ended the command, and was not repeated. The runs at 1/5 overlapped the first six, on other machines.
+
+## Is the main job slower than with 0.5.0?
+
+The runs above cannot tell. On 17 new machines, clusters of 0.5.0, format 6 (ebe0d7c0) and the candidate stay up together, and short waves rotate between them.
