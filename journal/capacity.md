@@ -55,3 +55,11 @@ time slots were too short. CephFS printed its report just before its limit of 15
 ## Is the main job slower than with 0.5.0?
 
 The runs above cannot tell. On 17 new machines, clusters of 0.5.0, format 6 (ebe0d7c0) and the candidate stay up together, and short waves rotate between them.
+
+| 1,200 jobs at scale 0.25 | Thousand jobs per hour | Median | Mid-run | Median |
+| --- | --- | --: | --- | --: |
+| 0.5.0 | 340, 290, 348, 394, 304, 322, 370 | 340 | 456, 448, 412, 507, 417, 455, 498 | 455 |
+| Format 6 | 325, 315, 272, 360 | 320 | 419, 505, 428, 498 | 463 |
+| d5eabfa3 | 404, 337, 346, 372, 385, 297, 317, 406 | 359 | 498, 535, 422, 458, 540, 447, 451, 476 | 467 |
+
+No loss shows, and the gain of 3 to 6% is within the noise. No job failed. An eighth run of 0.5.0 was cut off by the time limit of its batch.
