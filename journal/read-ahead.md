@@ -124,3 +124,9 @@ Idle machine, 8 mounts, three alternating runs. The first run before the change 
 | --- | --- | --- |
 | Wave of 500 jobs, thousands per hour | 341, 493, 489 | 488, 513, 508 |
 | `hotfile`, seconds for all readers | 1.15, 0.54, 0.55 | 0.56, 0.58, 0.52 |
+
+## Large reads and the detection of scans
+
+A scan is detected from the completions of its requests, which may be 512 KiB out of order. One large `read` has more in flight. Six scans of 68 MiB
+got 3 or 4 batches each with reads of 128 KiB, and 1 to 4 with reads of 8 MiB. A test that read the file with `io.ReadAll` often got none.
+A tolerance that follows the size of the requests was not tried.
