@@ -108,6 +108,8 @@ func TestWatchReportsOneOpenOfALongScan(t *testing.T) {
 			require.NoError(t, err)
 			requireSameBytes(t, content[offset:][:len(buffer)], string(buffer))
 		}
+		_, err = file.ReadAt(buffer, int64(len(content)))
+		require.ErrorIs(t, err, io.EOF)
 		// The loader starts in the background, and serves only an open file. It skips the second, which has a watch.
 		waitUntil(t, "a batch is loaded", func() bool {
 			return f.readMetric(t, 1, "vulcan_mount_page_batches_total") > 0
