@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// previousReleaseCommit is release 0.5.0.
-	previousReleaseCommit = "3188654674f4"
+	// previousReleaseCommit is release 0.6.0.
+	previousReleaseCommit = "5b6af1da650c"
+	// oldestReleaseCommit is release 0.5.0, the oldest from which a rolling upgrade can start.
+	oldestReleaseCommit = "3188654674f4"
 	// previousFormatCommit is the last build of format 6.
 	previousFormatCommit = "ebe0d7c04ccd"
 )
@@ -27,6 +29,10 @@ func buildCommit(t *testing.T, commit string) string {
 
 func TestRollingUpgradeFromThePreviousReleaseFailsNoCall(t *testing.T) {
 	runScenario(t, "upgrade --duration 20s --old-vulcan "+buildCommit(t, previousReleaseCommit))
+}
+
+func TestRollingUpgradeFromTheOldestSupportedReleaseFailsNoCall(t *testing.T) {
+	runScenario(t, "upgrade --duration 20s --old-vulcan "+buildCommit(t, oldestReleaseCommit))
 }
 
 func TestRollingUpgradeFromThePreviousFormatFailsNoCall(t *testing.T) {

@@ -19,8 +19,10 @@ const (
 	Format6 Format = 6
 	// Format7 is the format of release 0.6.0.
 	Format7 Format = 7
+	// Format8 is the format of release 0.6.1.
+	Format8 Format = 8
 	// NewestFormat is the highest format that this build supports.
-	NewestFormat = Format7
+	NewestFormat = Format8
 )
 
 // DecodeFormat converts a protobuf field that is absent in Format1.

@@ -2,4 +2,4 @@
 package version
 
 // Release is the version of Vulcan. "vulcan --version" prints it, and packages carry it.
-const Release = "0.6.0"
+const Release = "0.6.1"
