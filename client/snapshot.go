@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/project"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
@@ -63,8 +62,8 @@ func (c *Client) CreateSnapshot(ctx context.Context, path, name string, options 
 		seriesPath, err = unconfined.tree.FindDirectoryPath(ctx, root.State.GetInode())
 	}
 	if err == nil {
-		// A former directory at path may have the name.
-		if _, err = c.findSnapshot(ctx, path, name); err == nil {
+		// A deleted directory at path may have the name.
+		if _, err = c.FindSnapshot(ctx, path, name); err == nil {
 			err = fmt.Errorf("snapshot %q: %w", name, syscall.EEXIST)
 		} else if errors.Is(err, syscall.ENOENT) {
 			err = nil
@@ -97,37 +96,13 @@ func (c *Client) resolveOwnedDirectory(ctx context.Context, path string) (treecl
 	return root, c.tree.Caller.CheckAccess(root.State.Attributes, namespacepb.AccessExecute)
 }
 
-// listSeries returns the series of the directory at path. For root, those of former directories at path follow.
-func (c *Client) listSeries(ctx context.Context, path string) (found []*snapshotpb.Series, _ error) {
-	root, resolveErr := project.ResolveProjectRoot(ctx, c.tree, path)
-	var directory uint64
-	if resolveErr == nil {
-		directory = root.State.Attributes.Inode
-		series, err := snapshot.NewStore(c.tree.Core).ReadSeries(ctx, directory)
-		if err != nil {
-			return nil, err
-		}
-		found = append(found, series)
-	}
-	isAbsent := errors.Is(resolveErr, syscall.ENOENT) || errors.Is(resolveErr, syscall.ENOTDIR)
-	if c.tree.Caller.Uid != 0 || c.tree.IsMountCall || resolveErr != nil && !isAbsent {
-		return found, resolveErr
-	}
-	all, err := snapshottree.ListAllSeries(ctx, c.tree.Core.Control)
-	for _, series := range all {
-		if series.Directory != directory && string(series.Path) == pathpkg.Join("/", path) {
-			found = append(found, series)
-		}
-	}
-	if len(found) == 0 {
-		err = cmp.Or(err, resolveErr)
-	}
-	return found, err
-}
-
-// ListSnapshots returns the snapshots of path that the user may enter, oldest first.
+// ListSnapshots returns the snapshots of the directory at path that the user may enter, oldest first. For root,
+// they include those of deleted directories at path. Those of a renamed directory move with it.
 func (c *Client) ListSnapshots(ctx context.Context, path string) ([]Snapshot, error) {
-	found, err := c.listSeries(ctx, path)
+	present, found, err := snapshot.NewStore(c.tree.Core).FindSeries(ctx, c.tree, path)
+	if present != nil {
+		found = append(found, present)
+	}
 	if err != nil {
 		return nil, treeclient.WrapPathError("snapshot", path, err)
 	}
@@ -156,22 +131,33 @@ func (c *Client) HasSnapshots(ctx context.Context, path string) (bool, error) {
 	return hasSnapshots, treeclient.WrapPathError("snapshot", path, err)
 }
 
-// findSnapshot returns the newest snapshot of path that is called name.
-func (c *Client) findSnapshot(ctx context.Context, path, name string) (Snapshot, error) {
+// FindSnapshot returns the snapshot of path that is called name. If a deleted directory at path has the same name,
+// it fails with EINVAL unless name has the form SERIES/NAME. All methods that take an existing name follow this rule.
+func (c *Client) FindSnapshot(ctx context.Context, path, name string) (Snapshot, error) {
 	snapshots, err := c.ListSnapshots(ctx, path)
-	for _, listed := range slices.Backward(snapshots) {
-		if listed.Name == name {
-			return listed, nil
+	var found Snapshot
+	var candidates []string
+	for _, listed := range snapshots {
+		if fullName := fmt.Sprint(listed.Series, "/", listed.Name); name == listed.Name || name == fullName {
+			found, candidates = listed, append(candidates, fullName)
 		}
 	}
-	absent := fmt.Errorf("no snapshot %q is accessible to user %d: %w", name, c.tree.Caller.Uid, syscall.ENOENT)
-	return Snapshot{}, treeclient.WrapPathError("snapshot", path, cmp.Or(err, absent))
+	if len(candidates) > 1 {
+		err = fmt.Errorf("%w: %d directories at this path have had a snapshot %q; give one of the names %q",
+			syscall.EINVAL, len(candidates), name, candidates)
+	} else if len(candidates) == 0 && err == nil {
+		err = fmt.Errorf("no snapshot %q is accessible to user %d: %w", name, c.tree.Caller.Uid, syscall.ENOENT)
+	}
+	if err != nil {
+		return Snapshot{}, treeclient.WrapPathError("snapshot", path, err)
+	}
+	return found, nil
 }
 
 // DeleteSnapshot removes a snapshot and releases its blocks. The user must own the directory, or be root.
 // Only root, with credentials, may delete a scheduled snapshot.
 func (c *Client) DeleteSnapshot(ctx context.Context, path, name string) error {
-	found, err := c.findSnapshot(ctx, path, name)
+	found, err := c.FindSnapshot(ctx, path, name)
 	if err == nil && c.tree.Caller.Uid != 0 {
 		_, err = c.resolveOwnedDirectory(ctx, path)
 	}
@@ -179,7 +165,7 @@ func (c *Client) DeleteSnapshot(ctx context.Context, path, name string) error {
 		err = fmt.Errorf("%w: only an administrator may delete the scheduled snapshot %q", syscall.EPERM, name)
 	}
 	if err == nil {
-		err = snapshot.NewStore(c.tree.Core).DeleteSnapshots(ctx, found.Series, name)
+		err = snapshot.NewStore(c.tree.Core).DeleteSnapshots(ctx, found.Series, found.Name)
 	}
 	return treeclient.WrapPathError("snapshot", path, err)
 }
@@ -191,8 +177,8 @@ type SnapshotChange = snapshot.Change
 func (c *Client) DiffSnapshots(
 	ctx context.Context, path, oldName, newName string, report func(SnapshotChange) error,
 ) error {
-	older, oldErr := c.findSnapshot(ctx, path, oldName)
-	newer, newErr := c.findSnapshot(ctx, path, newName)
+	older, oldErr := c.FindSnapshot(ctx, path, oldName)
+	newer, newErr := c.FindSnapshot(ctx, path, newName)
 	err := cmp.Or(oldErr, newErr)
 	if err == nil {
 		err = snapshot.NewStore(c.tree.Core).
@@ -209,25 +195,34 @@ type SnapshotSchedule struct {
 	IsShared      bool          `json:"is_shared"`
 }
 
-// SetSnapshotSchedule replaces the schedule of path. It needs an administrator's credentials.
+// SetSnapshotSchedule replaces the schedule of the directory at path, and removes those of deleted directories at
+// path. It needs an administrator's credentials.
 func (c *Client) SetSnapshotSchedule(ctx context.Context, path string, schedule SnapshotSchedule) error {
-	found, err := c.listSeries(ctx, path)
-	if err == nil && schedule != (SnapshotSchedule{}) {
-		found = found[:1]
-		if schedule.Interval < time.Second || schedule.RetainedCount < 1 || schedule.RetainedCount > math.MaxInt32 {
-			err = fmt.Errorf("%w: the interval is %s and the count is %d, expected at least 1s and 1",
-				syscall.EINVAL, schedule.Interval, schedule.RetainedCount)
-		} else {
-			_, err = project.ResolveProjectRoot(ctx, c.tree, path)
-		}
+	store, isRemoval := snapshot.NewStore(c.tree.Core), schedule == SnapshotSchedule{}
+	present, deleted, err := store.FindSeries(ctx, c.tree, path)
+	deleted = slices.DeleteFunc(deleted, func(series *snapshotpb.Series) bool { return !series.HasSchedule() })
+	switch {
+	case err != nil:
+	case isRemoval && present.HasSchedule() && len(deleted) > 0:
+		err = fmt.Errorf("%w: both the present directory (series %d) and a deleted one (series %d) have a schedule; "+
+			"set the present one again, which removes the other",
+			syscall.EINVAL, present.Directory, deleted[0].Directory)
+	case isRemoval:
+	case schedule.Interval < time.Second || schedule.RetainedCount < 1 || schedule.RetainedCount > math.MaxInt32:
+		err = fmt.Errorf("%w: the interval is %s and the count is %d, expected at least 1s and 1",
+			syscall.EINVAL, schedule.Interval, schedule.RetainedCount)
+	case present == nil:
+		err = syscall.ENOENT
 	}
-	record := &snapshotpb.Schedule{
-		IntervalNs: int64(schedule.Interval), RetainedCount: uint32(schedule.RetainedCount),
-		IsShared: schedule.IsShared,
+	if err == nil && present != nil {
+		err = store.SetSchedule(ctx, present.Directory, pathpkg.Join("/", path), &snapshotpb.Schedule{
+			IntervalNs: int64(schedule.Interval), RetainedCount: uint32(schedule.RetainedCount),
+			IsShared: schedule.IsShared,
+		})
 	}
-	for _, series := range found {
+	for _, series := range deleted {
 		if err == nil {
-			err = snapshot.NewStore(c.tree.Core).SetSchedule(ctx, series.Directory, pathpkg.Join("/", path), record)
+			err = store.SetSchedule(ctx, series.Directory, string(series.Path), new(snapshotpb.Schedule))
 		}
 	}
 	return treeclient.WrapPathError("snapshot", path, err)
@@ -239,5 +234,5 @@ type SnapshotRunResult = snapshot.RunResult
 // RunSnapshotSchedules creates the snapshots that are due, and deletes the expired ones.
 // It needs an administrator's credentials.
 func (c *Client) RunSnapshotSchedules(ctx context.Context) (SnapshotRunResult, error) {
-	return snapshot.NewStore(c.tree.Core).RunSchedules(ctx)
+	return snapshot.NewStore(c.tree.Core).RunSchedules(ctx, c.tree)
 }

@@ -26,7 +26,7 @@ func (c *Client) WithCopyProgress(report func(CopyResult)) *Client {
 // RestoreSnapshot copies a snapshot of path to destination, which must not exist, by the rules of Clone.
 // After any error, destination does not exist.
 func (c *Client) RestoreSnapshot(ctx context.Context, path, name, destination string) (CopyResult, error) {
-	found, err := c.findSnapshot(ctx, path, name)
+	found, err := c.FindSnapshot(ctx, path, name)
 	if err != nil {
 		return CopyResult{}, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -66,6 +67,7 @@ func newSnapshotRunCommand(global *globalOptions) *cobra.Command {
 type listedSeries struct {
 	Series        uint64                  `json:"series"`
 	Path          string                  `json:"path"`
+	IsDeleted     bool                    `json:"is_deleted"`
 	SnapshotCount int                     `json:"snapshot_count"`
 	PinnedBytes   uint64                  `json:"pinned_bytes"`
 	Schedule      client.SnapshotSchedule `json:"schedule,omitzero"`
@@ -79,15 +81,16 @@ func newSnapshotSeriesCommand(global *globalOptions) *cobra.Command {
 		Example: "  vulcan snapshot series",
 		Args:    cobra.NoArgs,
 		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, _ []string) error {
-			all, err := snapshottree.ListAllSeries(ctx, clientcore.Get(cluster).Control)
+			all, err := snapshot.LocateAllSeries(ctx, clientcore.GetTree(cluster))
 			if err != nil {
 				return err
 			}
 			rows := make([]listedSeries, len(all))
 			for index, series := range all {
 				rows[index] = listedSeries{
-					Series: series.Directory, Path: string(series.Path), SnapshotCount: len(series.Snapshots),
-					PinnedBytes: series.PinnedBytes, rawPath: newRawPath(string(series.Path)),
+					Series: series.Directory, Path: series.PresentPath, SnapshotCount: len(series.Snapshots),
+					PinnedBytes: series.PinnedBytes, rawPath: newRawPath(series.PresentPath),
+					IsDeleted: series.IsDeleted,
 					Schedule: client.SnapshotSchedule{
 						Interval:      time.Duration(series.Schedule.GetIntervalNs()),
 						RetainedCount: int(series.Schedule.GetRetainedCount()), IsShared: series.Schedule.GetIsShared(),
@@ -108,9 +111,16 @@ func writeSeriesRows(output io.Writer, rows []listedSeries) {
 		if row.Schedule.Interval != 0 {
 			schedule = fmt.Sprintf("every %s, keep %d", row.Schedule.Interval, row.Schedule.RetainedCount)
 		}
-		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\n",
-			row.Series, row.SnapshotCount, humanize.IBytes(row.PinnedBytes), schedule, formatPath(row.Path))
+		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\n", row.Series, row.SnapshotCount, humanize.IBytes(row.PinnedBytes),
+			schedule, formatSeriesPath(row.Path, row.IsDeleted))
 	}
+}
+
+func formatSeriesPath(path string, isDeleted bool) string {
+	if isDeleted {
+		return formatPath(path) + " (deleted)"
+	}
+	return formatPath(path)
 }
 
 // snapshotStatusTimeout keeps an unavailable shard from delaying the status.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
@@ -26,15 +27,32 @@ type RunResult struct {
 }
 
 // RunSchedules creates the snapshots that are due from one cut, and deletes the expired ones.
-// The failure of one series does not stop the others.
-func (s *Store) RunSchedules(ctx context.Context) (result RunResult, _ error) {
+// The failure of one series does not stop the others. The root of tree must be that of the file system.
+func (s *Store) RunSchedules(ctx context.Context, tree *treeclient.Client) (result RunResult, _ error) {
 	all, err := snapshottree.ListAllSeries(ctx, s.core.Control)
 	if err != nil {
 		return result, err
 	}
 	all = slices.DeleteFunc(all, func(series *snapshotpb.Series) bool { return series.Schedule.GetIntervalNs() == 0 })
 	var failures []error
-	if due := listDueRequests(all, time.Unix(0, s.core.Clock.Now())); len(due) > 0 {
+	var due []Request
+	for _, series := range all {
+		request, isDue := makeDueRequest(series, time.Unix(0, s.core.Clock.Now()))
+		if !isDue {
+			continue
+		}
+		switch located, err := s.locateSeries(ctx, tree, series); {
+		case err != nil:
+			failures = append(failures, err)
+		case located.IsDeleted:
+			failures = append(failures, fmt.Errorf("snapshot %q: the scheduled directory is deleted; schedule its "+
+				"replacement, or run 'vulcan snapshot schedule --remove': %w", series.Path, syscall.ENOENT))
+		default:
+			request.Path = located.PresentPath
+			due = append(due, request)
+		}
+	}
+	if len(due) > 0 {
 		err = s.useCut(ctx, func(cut *Cut) (retryErr error) {
 			due = slices.DeleteFunc(due, func(request Request) bool {
 				switch _, err := s.createFromCut(ctx, cut, request); {
@@ -61,18 +79,12 @@ func (s *Store) RunSchedules(ctx context.Context) (result RunResult, _ error) {
 	return result, errors.Join(failures...)
 }
 
-// listDueRequests names each snapshot after the start of its interval, which makes reruns idempotent.
-func listDueRequests(scheduled []*snapshotpb.Series, now time.Time) (due []Request) {
-	for _, series := range scheduled {
-		start := now.UTC().Truncate(time.Duration(series.Schedule.IntervalNs))
-		if name := "auto-" + start.Format("20060102T150405Z"); series.FindSnapshot(name) == nil {
-			due = append(due, Request{
-				Directory: series.Directory, Path: string(series.Path), Name: name,
-				IsShared: series.Schedule.IsShared, IsScheduled: true,
-			})
-		}
-	}
-	return due
+// makeDueRequest names a snapshot after the start of its interval, which makes reruns idempotent.
+func makeDueRequest(series *snapshotpb.Series, now time.Time) (_ Request, isDue bool) {
+	start := now.UTC().Truncate(time.Duration(series.Schedule.IntervalNs))
+	name := "auto-" + start.Format("20060102T150405Z")
+	return Request{Directory: series.Directory, Name: name, IsShared: series.Schedule.IsShared, IsScheduled: true},
+		series.FindSnapshot(name) == nil
 }
 
 func (s *Store) deleteExpiredSnapshots(ctx context.Context, directory uint64) (deletedCount int, _ error) {

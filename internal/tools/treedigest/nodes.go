@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"slices"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/client"
@@ -77,16 +76,14 @@ type snapshotNode struct {
 func FindSnapshot(
 	ctx context.Context, cluster *client.Client, blocks *blockcache.Cache, path, name string,
 ) (Node, error) {
-	snapshots, err := cluster.ListSnapshots(ctx, path)
+	found, err := cluster.FindSnapshot(ctx, path, name)
+	if err != nil {
+		return nil, err
+	}
 	store := snapshot.NewStore(clientcore.Get(cluster))
-	for _, listed := range slices.Backward(snapshots) {
-		if listed.Name == name {
-			var series *snapshotpb.Series
-			if series, err = store.ReadSeries(ctx, listed.Series); series.FindSnapshot(name) != nil {
-				return snapshotNode{store.ReadNode, blocks, series.FindSnapshot(name).Root}, nil
-			}
-			break
-		}
+	series, err := store.ReadSeries(ctx, found.Series)
+	if record := series.FindSnapshot(found.Name); record != nil {
+		return snapshotNode{store.ReadNode, blocks, record.Root}, nil
 	}
 	return nil, cmp.Or(err, fmt.Errorf("%s has no accessible snapshot %q", path, name))
 }
