@@ -49,9 +49,10 @@ func addMirrorPathFlag(command *cobra.Command, path *string) {
 }
 
 func newMirrorPushCommand(global *globalOptions) *cobra.Command {
-	options := target.Options{CanInitialize: true}
+	var options target.Options
 	var retainedCount uint16
 	var isRepair bool
+	var adoptedCluster string
 	command := &cobra.Command{
 		Use:   "push PATH TARGET --key-file FILE",
 		Short: "Send a directory's snapshots to an S3 bucket or a directory",
@@ -66,7 +67,8 @@ administrator's credentials.`,
 			if err != nil {
 				return err
 			}
-			options.Location = arguments[1]
+			options.Location, options.UsedLocations = arguments[1], push.UsedLocations
+			options.CanInitialize = adoptedCluster == ""
 			opened, err := target.Open(ctx, options)
 			if err != nil {
 				return err
@@ -80,7 +82,11 @@ administrator's credentials.`,
 			}
 			report, finish := startTransferBar("sending")
 			push.Target, push.Location, push.ReportProgress = opened, opened.Location, report
-			push.RetainedCount, push.IsRepair = int(retainedCount), isRepair
+			push.RetainedCount, push.IsRepair, push.AdoptedCluster = int(retainedCount), isRepair, adoptedCluster
+			push.ReportWait = func(deadline time.Time) {
+				fmt.Fprintf(os.Stderr, "Waiting until %s, because the target may still execute an unanswered "+
+					"request of an earlier deletion.\n", deadline.Format(time.RFC3339))
+			}
 			result, err := mirror.PushSnapshots(ctx, push)
 			if finish(); err != nil {
 				return err
@@ -88,6 +94,9 @@ administrator's credentials.`,
 			return global.printResult(result, func(output io.Writer) {
 				fmt.Fprintf(output, "pushed %s in %s\n", english.Plural(len(result.Snapshots), "snapshot", ""),
 					formatBlockTotals(result.Totals))
+				if adoptedCluster != "" {
+					fmt.Fprintf(output, "adopted %s\n", english.Plural(result.AdoptedCount, "snapshot", ""))
+				}
 				if result.Deleted.SnapshotCount > 0 {
 					writeMirrorDeletion(output, result.Deleted)
 				}
@@ -96,7 +105,10 @@ administrator's credentials.`,
 	}
 	addTargetFlags(command, &options)
 	command.Flags().Uint16Var(&retainedCount, "keep", 0,
-		"keep only this `count` of the newest snapshots of PATH at the target (default all)")
+		"keep only this `count` of the newest snapshots of this cluster's PATH at the target (default all)")
+	command.Flags().StringVar(&adoptedCluster, "adopt", "",
+		"count the snapshots of PATH that a lost `cluster` has pushed as this cluster's")
+	command.Flags().Lookup("adopt").NoOptDefVal = mirror.AnyCluster
 	command.Flags().BoolVar(&isRepair, "repair", false, "read the target's blocks, and replace the damaged ones")
 	return command
 }
@@ -165,7 +177,7 @@ func newMirrorVerifyCommand(global *globalOptions) *cobra.Command {
 		Use:   "verify TARGET --key-file FILE",
 		Short: "Read and check every block of a target's snapshots",
 		Long: `Check that every snapshot at TARGET can be restored. It needs no cluster. The exit
-code is 10 if one is damaged or incomplete.`,
+code is 10 if one is damaged or incomplete, and 1 if the target cannot be read.`,
 		Example: "  vulcan mirror verify s3://offsite/vulcan --key-file mirror.key",
 		Args:    cobra.ExactArgs(1),
 	}

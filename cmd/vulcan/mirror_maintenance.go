@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/client"
-	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
 	"github.com/vulcan-fs/vulcan/internal/tools/mirror"
@@ -26,6 +25,7 @@ type mirroredSnapshot struct {
 	Time      time.Time `json:"time"`
 	FileCount uint64    `json:"file_count"`
 	Bytes     uint64    `json:"bytes"`
+	ClusterID string    `json:"cluster_id"`
 	Path      string    `json:"path"`
 	rawPath
 }
@@ -46,17 +46,18 @@ func newMirrorListCommand(global *globalOptions) *cobra.Command {
 			if err = errors.Join(err, root.Err); root.Err == nil {
 				rows = append(rows, mirroredSnapshot{
 					root.ID, root.Snapshot.Name, root.GetTime(), root.Snapshot.FileCount, root.Snapshot.AllocatedBytes,
-					string(root.Path), newRawPath(string(root.Path)),
+					root.ClusterId, string(root.Path), newRawPath(string(root.Path)),
 				})
 			}
 		}
 		return errors.Join(err, global.printResult(rows, func(output io.Writer) {
 			table := newTableWriter(output)
 			defer table.Flush()
-			fmt.Fprintln(table, "NAME\tTIME\tFILES\tBYTES\tID\tDIRECTORY")
+			fmt.Fprintln(table, "NAME\tTIME\tFILES\tBYTES\tID\tCLUSTER\tDIRECTORY")
 			for _, row := range rows {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", row.Name, row.Time.Format(time.RFC3339),
-					humanize.Comma(int64(row.FileCount)), humanize.IBytes(row.Bytes), row.ID, formatPath(row.Path))
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", row.Name, row.Time.Format(time.RFC3339),
+					humanize.Comma(int64(row.FileCount)), humanize.IBytes(row.Bytes), row.ID, row.ClusterID,
+					formatPath(row.Path))
 			}
 		}))
 	})
@@ -110,6 +111,7 @@ any machine: if both run at once, a snapshot can lose blocks.`,
 type mirrorStatus struct {
 	Series         uint64    `json:"series"`
 	Path           string    `json:"path"`
+	IsDeleted      bool      `json:"is_deleted"`
 	Target         string    `json:"target"`
 	PushedTime     time.Time `json:"pushed_time,omitzero"`
 	LagSeconds     float64   `json:"lag_seconds"`
@@ -119,13 +121,13 @@ type mirrorStatus struct {
 
 func listMirrors(ctx context.Context, cluster *client.Client) ([]mirrorStatus, error) {
 	core := clientcore.Get(cluster)
-	all, err := snapshottree.ListAllSeries(ctx, core.Control)
+	all, err := snapshot.LocateAllSeries(ctx, clientcore.GetTree(cluster))
 	rows := []mirrorStatus{}
 	for _, series := range all {
 		for _, record := range series.Mirrors {
 			row := mirrorStatus{
-				Series: series.Directory, Path: string(series.Path), rawPath: newRawPath(string(series.Path)),
-				Target: record.Location, ActiveSnapshot: record.ActiveSnapshot,
+				Series: series.Directory, Path: series.PresentPath, rawPath: newRawPath(series.PresentPath),
+				IsDeleted: series.IsDeleted, Target: record.Location, ActiveSnapshot: record.ActiveSnapshot,
 				LagSeconds: series.GetMirrorLag(record, core.Clock.Now()).Seconds(),
 			}
 			if record.PushedTimeNs != 0 {
@@ -157,8 +159,8 @@ func newMirrorStatusCommand(global *globalOptions) *cobra.Command {
 					if !row.PushedTime.IsZero() {
 						pushedTime = row.PushedTime.Format(time.RFC3339)
 					}
-					fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", formatPath(row.Path), row.Target, pushedTime,
-						time.Duration(row.LagSeconds)*time.Second, row.ActiveSnapshot)
+					fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", formatSeriesPath(row.Path, row.IsDeleted), row.Target,
+						pushedTime, time.Duration(row.LagSeconds)*time.Second, row.ActiveSnapshot)
 				}
 			})
 		}),

@@ -10,33 +10,40 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
-// NewPush describes a push of the snapshots of directory, and of former directories at that path, without a target.
+// NewPush describes a push of the snapshots of directory, and of deleted directories at that path, without a target.
 // It fails if there is none.
 func NewPush(ctx context.Context, cluster *client.Client, directory string) (Push, error) {
 	core := clientcore.Get(cluster)
+	store := snapshot.NewStore(core)
 	push := Push{
 		ClusterID: core.Control.GetMap().Record().GetClusterId(), Path: path.Join("/", directory),
-		Store: snapshot.NewStore(core), Blocks: snapshottree.ClusterReader{Blocks: core.Blocks},
+		Store: store, Blocks: snapshottree.ClusterReader{Blocks: core.Blocks},
 	}
 	// The shard accepts the record of a push only from an administrator.
-	snapshots, err := cluster.WithUser(client.User{}).ListSnapshots(ctx, directory)
-	if err == nil && len(snapshots) == 0 {
-		err = fmt.Errorf("%s has no snapshot; run 'vulcan snapshot create' first", push.Path)
-	}
+	present, deleted, err := store.FindSeries(ctx, clientcore.GetTree(cluster).AsRoot(), directory)
 	if err != nil {
-		return push, err
+		return push, treeclient.WrapPathError("snapshot", directory, err)
 	}
-	var listed []uint64
-	for _, found := range snapshots {
-		if !slices.Contains(listed, found.Series) {
-			series, err := push.Store.ReadSeries(ctx, found.Series)
-			if err != nil {
-				return push, err
-			}
-			listed, push.Series = append(listed, found.Series), append(push.Series, series)
+	noSnapshotErr := fmt.Errorf("%s has no snapshot; run 'vulcan snapshot create' or 'vulcan snapshot schedule' "+
+		"first. The snapshots and the schedule of a renamed directory move with it", push.Path)
+	if push.Series = deleted; present != nil {
+		push.Series = slices.Insert(deleted, 0, present)
+		if len(present.Snapshots) == 0 {
+			push.directoryErr = noSnapshotErr
 		}
 	}
-	return push, nil
+	if !slices.ContainsFunc(push.Series, func(series *snapshotpb.Series) bool { return len(series.Snapshots) > 0 }) {
+		return push, noSnapshotErr
+	}
+	all, err := snapshottree.ListAllSeries(ctx, core.Control)
+	for _, series := range all {
+		for _, record := range series.Mirrors {
+			push.UsedLocations = append(push.UsedLocations, record.Location)
+		}
+	}
+	return push, err
 }

@@ -9,9 +9,13 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 )
 
 // A process writes its own lock record, and then lists the others. Of two that conflict, at least one
@@ -21,6 +25,9 @@ const (
 	sharedLockPrefix    = lockPrefix + "push-"
 	exclusiveLockPrefix = lockPrefix + "prune-"
 	unlockTimeout       = 10 * time.Second
+	// pendingDeletionPrefix and a Unix time in milliseconds name an empty record. Until that time, the target may
+	// execute a request of a deletion that has released its lock.
+	pendingDeletionPrefix = "pending-deletion-"
 )
 
 // ErrLocked means that another process uses the target.
@@ -42,8 +49,24 @@ func describeOwnProcess() (lockHolder, error) {
 	return lockHolder{host, string(bootID) + namespace, os.Getpid(), time.Now()}, cmp.Or(hostErr, bootErr, namespaceErr)
 }
 
+// lockedTarget is a target at which this process holds the lock called lockName.
+type lockedTarget struct {
+	Target
+	lockName string
+}
+
+// ListRecords rejects a listing without the lock, because that may lack any other record too.
+func (t lockedTarget) ListRecords(ctx context.Context) ([]string, error) {
+	names, err := t.Target.ListRecords(ctx)
+	if err == nil && !slices.Contains(names, t.lockName) {
+		return nil, fmt.Errorf("the target's listing of %d records lacks this command's lock %s: the listing is "+
+			"incomplete, or 'vulcan mirror unlock' has removed the lock", len(names), t.lockName)
+	}
+	return names, err
+}
+
 // runLocked calls run while it holds a lock with prefix.
-func runLocked(ctx context.Context, target Target, prefix string, run func() error) (err error) {
+func runLocked(ctx context.Context, target Target, prefix string, run func(locked Target) error) (err error) {
 	self, err := describeOwnProcess()
 	if err != nil {
 		return err
@@ -52,21 +75,21 @@ func runLocked(ctx context.Context, target Target, prefix string, run func() err
 	if err != nil {
 		return err
 	}
-	ownName := prefix + rand.Text()
+	locked := lockedTarget{target, prefix + rand.Text()}
 	defer func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unlockTimeout)
 		defer cancel()
-		err = cmp.Or(err, target.DeleteRecord(ctx, ownName))
+		err = cmp.Or(err, releaseLock(ctx, target, locked.lockName, target.GetDeletionDeadline()))
 	}()
-	if err := target.PutRecord(ctx, ownName, encoded); err != nil {
+	if err := target.PutRecord(ctx, locked.lockName, encoded); err != nil {
 		return err
 	}
-	names, err := listRecords(ctx, target, lockPrefix)
+	names, err := listRecords(ctx, locked, lockPrefix)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if name == ownName {
+		if name == locked.lockName {
 			continue
 		}
 		isShared := prefix == sharedLockPrefix && strings.HasPrefix(name, sharedLockPrefix)
@@ -74,7 +97,43 @@ func runLocked(ctx context.Context, target Target, prefix string, run func() err
 			return err
 		}
 	}
-	return run()
+	return run(locked)
+}
+
+// releaseLock deletes a lock whose holder's deletions can take effect until deletionDeadline.
+func releaseLock(ctx context.Context, target Target, name string, deletionDeadline time.Time) error {
+	if strings.HasPrefix(name, exclusiveLockPrefix) && deletionDeadline.After(time.Now()) {
+		record := pendingDeletionPrefix + strconv.FormatInt(deletionDeadline.UnixMilli(), 10)
+		if err := target.PutRecord(ctx, record, nil); err != nil {
+			return err
+		}
+	}
+	return target.DeleteRecord(ctx, name)
+}
+
+// waitForPendingDeletions returns when no request of an ended deletion can remove what the caller stores.
+// The caller holds a lock. reportWait may be nil.
+func waitForPendingDeletions(ctx context.Context, target Target, reportWait func(deadline time.Time)) error {
+	names, err := listRecords(ctx, target, pendingDeletionPrefix)
+	for _, name := range slices.Backward(names) {
+		milliseconds, err := strconv.ParseInt(strings.TrimPrefix(name, pendingDeletionPrefix), 10, 64)
+		if err != nil {
+			return fmt.Errorf("the target's record %s has no deadline: %w", name, err)
+		}
+		if delay := min(time.Until(time.UnixMilli(milliseconds)), target.GetRequestLifetime()); delay > 0 {
+			if reportWait != nil {
+				reportWait(time.Now().Add(delay))
+			}
+			ctxtime.Sleep(ctx, delay)
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if err := target.DeleteRecord(ctx, name); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // removeEndedLock fails with ErrLocked unless the holder of the lock called name has certainly ended.
@@ -91,7 +150,7 @@ func removeEndedLock(ctx context.Context, target Target, name string, self lockH
 		return fmt.Errorf("%w by an unknown process (%w); %s", ErrLocked, err, remedy)
 	}
 	if holder.ProcessScope == self.ProcessScope && errors.Is(syscall.Kill(holder.ProcessID, 0), syscall.ESRCH) {
-		return target.DeleteRecord(ctx, name)
+		return releaseLock(ctx, target, name, time.Now().Add(target.GetRequestLifetime()))
 	}
 	return fmt.Errorf("%w by process %d on %s since %s; %s",
 		ErrLocked, holder.ProcessID, holder.Host, holder.Time.Format(time.RFC3339), remedy)
@@ -101,7 +160,7 @@ func removeEndedLock(ctx context.Context, target Target, name string, self lockH
 func RemoveLocks(ctx context.Context, target Target) (lockCount int, _ error) {
 	names, err := listRecords(ctx, target, lockPrefix)
 	for _, name := range names {
-		err = cmp.Or(err, target.DeleteRecord(ctx, name))
+		err = cmp.Or(err, releaseLock(ctx, target, name, time.Now().Add(target.GetRequestLifetime())))
 	}
 	return len(names), err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
@@ -20,54 +21,61 @@ type DeleteResult struct {
 }
 
 // DeleteSnapshots deletes the snapshots with names, which may be empty, and then all unreferenced blocks.
-// path may be "" if each name belongs to one directory.
+// Each name must select one snapshot, of path unless that is "".
 func DeleteSnapshots(ctx context.Context, target Target, path string, names []string) (result DeleteResult, err error) {
-	err = runLocked(ctx, target, exclusiveLockPrefix, func() error {
+	err = runLocked(ctx, target, exclusiveLockPrefix, func(target Target) error {
 		roots, err := ListRoots(ctx, target)
 		if err != nil {
 			return err
 		}
-		isDeleted := make(map[string]bool)
+		var deleted []Root
 		for _, name := range names {
 			if name == "" {
 				return errors.New("the name of a snapshot is empty")
 			}
 			selected, err := Selector{Path: path, Name: name}.selectRoots(roots)
-			if err := errors.Join(err, checkSinglePath(selected)); err != nil {
+			if err != nil {
 				return err
+			} else if len(selected) > 1 {
+				return fmt.Errorf("the target has %d snapshots called %q; select one with --path or by its ID:%s",
+					len(selected), name, formatRoots(selected))
 			}
-			for _, root := range selected {
-				isDeleted[root.ID] = true
-			}
+			deleted = append(deleted, selected[0])
 		}
-		for id := range isDeleted {
-			for _, record := range []string{confirmationPrefix + id, id} {
-				if err := target.DeleteRecord(ctx, record); err != nil {
-					return err
-				}
-			}
-		}
-		result.SnapshotCount = len(isDeleted)
-		roots = slices.DeleteFunc(roots, func(root Root) bool { return isDeleted[root.ID] })
-		result.BlockCount, err = pruneBlocks(ctx, target, roots)
+		result, err = deleteRoots(ctx, target, roots, deleted)
 		return err
 	})
 	return result, err
 }
 
-// deleteExpiredRoots keeps the retainedCount newest snapshots of path.
-func deleteExpiredRoots(ctx context.Context, target Target, path string, retainedCount int) (DeleteResult, error) {
-	roots, err := ListRoots(ctx, target)
-	var ids []string
-	for _, root := range roots {
-		if string(root.GetPath()) == path {
-			ids = append(ids, root.ID)
+// deleteRoots deletes some of roots, and then all unreferenced blocks. The caller holds the exclusive lock.
+func deleteRoots(ctx context.Context, target Target, roots, deleted []Root) (result DeleteResult, err error) {
+	isDeleted := make(map[string]bool)
+	for _, root := range deleted {
+		isDeleted[root.ID] = true
+		for _, record := range []string{confirmationPrefix + root.ID, root.ID} {
+			if err := target.DeleteRecord(ctx, record); err != nil {
+				return result, err
+			}
 		}
 	}
-	if err != nil || len(ids) <= retainedCount {
-		return DeleteResult{}, err
+	result.SnapshotCount = len(isDeleted)
+	roots = slices.DeleteFunc(slices.Clone(roots), func(root Root) bool { return isDeleted[root.ID] })
+	result.BlockCount, err = pruneBlocks(ctx, target, roots)
+	return result, err
+}
+
+// checkNoOtherRoots lists the records again, because one incomplete listing or false 404 must not cost a snapshot.
+func checkNoOtherRoots(ctx context.Context, target Target, roots []Root) error {
+	names, err := listRecords(ctx, target, rootPrefix)
+	for _, name := range names {
+		if _, isKnown := slices.BinarySearchFunc(roots, name, func(root Root, id string) int {
+			return strings.Compare(root.ID, id)
+		}); !isKnown {
+			return fmt.Errorf("no block is deleted, because the target's listings disagree about the record %s", name)
+		}
 	}
-	return DeleteSnapshots(ctx, target, path, ids[:len(ids)-retainedCount])
+	return err
 }
 
 // pruneBlocks deletes the blocks that roots do not reference. It takes 8 bytes of memory per referenced block.
@@ -81,9 +89,15 @@ func pruneBlocks(ctx context.Context, target Target, roots []Root) (deletedCount
 		marks = append(marks, placement.GetMark(hash))
 		return err
 	})
-	if err != nil {
+	if isDamage(err) {
 		return 0, fmt.Errorf("no block is deleted until 'vulcan mirror push --repair' has repaired the damaged "+
 			"snapshot, or it is deleted too: %w", err)
+	}
+	if err == nil {
+		err = checkNoOtherRoots(ctx, target, roots)
+	}
+	if err != nil {
+		return 0, err
 	}
 	slices.Sort(marks)
 	err = forkjoin.NewPool(transferParallelism).Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {

@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
@@ -27,30 +29,40 @@ type Push struct {
 	KeyFile   string
 	ClusterID string
 	Path      string
-	// Series has the snapshots to send.
+	// UsedLocations has the locations that the cluster records for any series.
+	UsedLocations []string
+	// Series has the snapshots to send. That of the directory at Path precedes those of deleted directories.
 	Series []*snapshotpb.Series
 	Store  SeriesStore
 	// Blocks returns bufpool buffers.
 	Blocks snapshottree.Reader
-	// RetainedCount, unless it is 0, limits the target to that many of the newest snapshots of Path.
+	// RetainedCount, unless it is 0, limits the target to that many of the newest snapshots of Series.
 	RetainedCount int
+	// AdoptedCluster is "", AnyCluster, or the ID of a lost cluster whose snapshots of Path become those of Series[0].
+	AdoptedCluster string
 	// IsRepair reads every block of the snapshots at the target, and replaces the damaged and missing ones.
 	IsRepair bool
 	// ReportProgress may be nil.
 	ReportProgress func(Totals)
+	// ReportWait, which may be nil, is called before the push waits for the requests of an earlier deletion.
+	ReportWait func(deadline time.Time)
+
+	// directoryErr is set if the directory at Path has no snapshot, although a deleted one has.
+	directoryErr error
 }
 
 // PushResult counts what a push sent and deleted.
 type PushResult struct {
 	Snapshots []string `json:"snapshots"`
 	Totals
-	Deleted DeleteResult `json:"deleted"`
+	Deleted      DeleteResult `json:"deleted"`
+	AdoptedCount int          `json:"adopted_count"`
 }
 
 type pusher struct {
 	Push
 	sent progressCounter
-	// base is a tree whose blocks are all at the target, or nil.
+	// base is a tree whose blocks this push has found at the target or sent, or nil.
 	base *snapshotpb.Entry
 }
 
@@ -58,12 +70,17 @@ type pusher struct {
 func PushSnapshots(ctx context.Context, push Push) (result PushResult, err error) {
 	p := &pusher{Push: push, sent: progressCounter{report: push.ReportProgress}}
 	result.Snapshots = []string{}
-	err = runLocked(ctx, p.Target, sharedLockPrefix, func() error {
+	err = runLocked(ctx, push.Target, sharedLockPrefix, func(locked Target) error {
+		p.Target = locked
+		defer func() { p.Target = push.Target }()
 		roots, err := ListRoots(ctx, p.Target)
+		if err == nil {
+			result.AdoptedCount, err = p.updateOwnership(ctx, roots)
+		}
 		if err != nil {
 			return err
 		}
-		for _, root := range p.listSelectedSnapshots() {
+		for _, root := range p.listSelectedSnapshots(roots) {
 			isSent, err := p.pushSnapshot(ctx, root, roots)
 			if err != nil {
 				return fmt.Errorf("push snapshot %q of %s: %w", root.Snapshot.Name, p.Path, err)
@@ -72,19 +89,20 @@ func PushSnapshots(ctx context.Context, push Push) (result PushResult, err error
 				result.Snapshots = append(result.Snapshots, root.Snapshot.Name)
 			}
 		}
-		return nil
+		return p.directoryErr
 	})
-	if result.Totals = p.sent.totals; err != nil || p.RetainedCount == 0 {
-		return result, err
+	if err == nil && p.RetainedCount > 0 {
+		if result.Deleted, err = p.deleteExpiredRoots(ctx); err != nil {
+			err = fmt.Errorf("the push is complete, but older snapshots were not deleted: %w", err)
+		}
 	}
-	if result.Deleted, err = deleteExpiredRoots(ctx, p.Target, p.Path, p.RetainedCount); err != nil {
-		err = fmt.Errorf("the push is complete, but older snapshots were not deleted: %w", err)
-	}
+	result.Totals = p.sent.totals
 	return result, err
 }
 
-// listSelectedSnapshots returns the snapshots that the target should have, newest first.
-func (p *pusher) listSelectedSnapshots() (roots []Root) {
+// listSelectedSnapshots returns the snapshots that the target should have, given those that it has, newest first.
+func (p *pusher) listSelectedSnapshots(recorded []Root) (roots []Root) {
+	var ids []string
 	for _, series := range p.Series {
 		for _, snapshot := range series.Snapshots {
 			roots = append(roots, Root{ID: makeRootID(series.Directory, snapshot), MirrorRoot: &snapshotpb.MirrorRoot{
@@ -93,7 +111,14 @@ func (p *pusher) listSelectedSnapshots() (roots []Root) {
 		}
 	}
 	slices.SortFunc(roots, func(a, b Root) int { return cmp.Compare(b.ID, a.ID) })
-	return roots[:min(len(roots), cmp.Or(p.RetainedCount, len(roots)))]
+	for _, root := range slices.Concat(roots, p.listOwnRoots(recorded)) {
+		ids = append(ids, root.ID)
+	}
+	slices.Sort(ids)
+	if ids = slices.Compact(ids); p.RetainedCount == 0 || len(ids) <= p.RetainedCount {
+		return roots
+	}
+	return slices.DeleteFunc(roots, func(root Root) bool { return root.ID < ids[len(ids)-p.RetainedCount] })
 }
 
 // pushSnapshot skips a snapshot that is among recorded, or that is deleted meanwhile.
@@ -106,18 +131,12 @@ func (p *pusher) pushSnapshot(ctx context.Context, root Root, recorded []Root) (
 				return false, err
 			}
 		}
-		p.base = root.Snapshot.Root
 		return false, p.confirmMirror(ctx, root.Series, done)
-	}
-	for _, other := range slices.Backward(recorded) {
-		if p.base == nil && !p.IsRepair && (other.GetSeries() == root.Series || string(other.GetPath()) == p.Path) {
-			p.base = other.Snapshot.Root
-		}
 	}
 	active := &snapshotpb.Mirror{Location: p.Location, KeyFile: p.KeyFile, ActiveSnapshot: root.Snapshot.Name}
 	err = p.Store.SetMirror(ctx, root.Series, active)
 	if err == nil {
-		err = transferNewBlocks(ctx, snapshottree.NewNodeReader(p), p.base, root.Snapshot.Root, p.sendBlock)
+		err = p.sendTree(ctx, root, recorded)
 	}
 	if err != nil {
 		series, readErr := p.Store.ReadSeries(ctx, root.Series)
@@ -126,18 +145,76 @@ func (p *pusher) pushSnapshot(ctx context.Context, root Root, recorded []Root) (
 		}
 		return false, p.Store.SetMirror(ctx, root.Series, &snapshotpb.Mirror{Location: p.Location, KeyFile: p.KeyFile})
 	}
-	encoded, err := root.MarshalVT()
-	if err == nil {
-		err = p.Target.PutRecord(ctx, root.ID, encoded)
-	}
+	err = putRoot(ctx, p.Target, root)
 	if err == nil {
 		err = p.Target.PutRecord(ctx, confirmationPrefix+root.ID, nil)
+	}
+	if err == nil {
+		_, err = p.Target.ListRecords(ctx) // It fails if the target or the lock has disappeared meanwhile.
 	}
 	if err != nil {
 		return false, err
 	}
 	p.base = root.Snapshot.Root
 	return true, p.Store.SetMirror(ctx, root.Series, done)
+}
+
+func putRoot(ctx context.Context, target Target, root Root) error {
+	encoded, err := root.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return target.PutRecord(ctx, root.ID, encoded)
+}
+
+// sendTree stores every block of root that the target lacks.
+func (p *pusher) sendTree(ctx context.Context, root Root, recorded []Root) error {
+	if p.base != nil {
+		return p.transferBlocks(ctx, p.base, root, p.sendBlock)
+	}
+	if err := waitForPendingDeletions(ctx, p.Target, p.ReportWait); err != nil {
+		return err
+	}
+	var recordedBase *snapshotpb.Entry
+	for _, other := range recorded {
+		if !p.IsRepair && other.Err == nil && (other.Series == root.Series || string(other.Path) == p.Path) {
+			recordedBase = other.Snapshot.Root
+		}
+	}
+	err := p.transferBlocks(ctx, recordedBase, root, p.sendBlock)
+	switch {
+	case recordedBase == nil:
+		return err
+	case isDamage(err):
+		return p.transferBlocks(ctx, nil, root, p.sendBlock)
+	case err != nil:
+		return err
+	}
+	return p.sendLostBlocks(ctx, root)
+}
+
+// sendLostBlocks stores the blocks of root that the target's listing lacks. It takes 8 bytes of memory per listed
+// block. Two hashes can have the same mark, so it does not replace the requests for the blocks that are new.
+func (p *pusher) sendLostBlocks(ctx context.Context, root Root) error {
+	var marks []placement.Mark
+	for hash, err := range p.Target.ListBlocks(ctx) {
+		if err != nil {
+			return err
+		}
+		marks = append(marks, placement.GetMark(hash))
+	}
+	slices.Sort(marks)
+	return p.transferBlocks(ctx, nil, root,
+		func(ctx context.Context, hash block.Hash, reference *snapshotpb.BlockReference) error {
+			if _, isListed := slices.BinarySearch(marks, placement.GetMark(hash)); isListed {
+				return nil
+			}
+			return p.sendBlock(ctx, hash, reference)
+		})
+}
+
+func (p *pusher) transferBlocks(ctx context.Context, base *snapshotpb.Entry, root Root, transfer blockTransfer) error {
+	return transferNewBlocks(ctx, snapshottree.NewNodeReader(p), base, root.Snapshot.Root, transfer)
 }
 
 // confirmMirror records a snapshot that an interrupted push has completed.
@@ -168,12 +245,17 @@ func (p *pusher) ReadBlock(ctx context.Context, reference *snapshotpb.BlockRefer
 
 func (p *pusher) sendBlock(ctx context.Context, hash block.Hash, reference *snapshotpb.BlockReference) error {
 	if p.IsRepair {
-		if _, err := (targetReader{p.Target}).ReadBlock(ctx, reference); err == nil {
+		if data, err := (targetReader{p.Target}).ReadBlock(ctx, reference); err == nil {
+			bufpool.Put(data)
 			return nil
 		}
 	} else if isPresent, err := p.Target.HasBlock(ctx, hash); isPresent || err != nil {
 		return err
 	}
+	return p.uploadBlock(ctx, hash, reference)
+}
+
+func (p *pusher) uploadBlock(ctx context.Context, hash block.Hash, reference *snapshotpb.BlockReference) error {
 	data, err := p.Blocks.ReadBlock(ctx, reference)
 	if err != nil {
 		return fmt.Errorf("read block %s from the cluster: %w", hash, err)

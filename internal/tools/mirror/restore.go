@@ -24,7 +24,7 @@ func FindNewestRoot(ctx context.Context, target Target, selector Selector) (Root
 		roots, err = selector.selectRoots(roots)
 	}
 	if err == nil {
-		err = checkSinglePath(roots)
+		err = checkSingleSource(roots)
 	}
 	if err != nil {
 		return Root{}, err
@@ -42,7 +42,8 @@ func RestoreRoot(
 	ctx context.Context, target Target, root Root, cluster *client.Client, destination string,
 	reportProgress func(Totals),
 ) (client.CopyResult, error) {
-	if err := cluster.MkdirAll(ctx, path.Dir(path.Join("/", destination)), 0o755); err != nil {
+	// The snapshot lacks the permissions of its ancestors, which may have kept it private.
+	if err := cluster.MkdirAll(ctx, path.Dir(path.Join("/", destination)), 0o700); err != nil {
 		return client.CopyResult{}, err
 	}
 	blocks, stored := clientcore.Get(cluster).Blocks, progressCounter{report: reportProgress}

@@ -1,11 +1,12 @@
 // Package mirror copies snapshots to an off-site target, and verifies, restores and deletes them there.
 //
 // S2: every block below a recorded root is at the target. A push records a root after its blocks, and
-// omits only blocks below another recorded root or that it has found at the target. Pruning deletes
-// roots before blocks, and never runs beside a push.
+// omits only blocks that it has found at the target. Pruning deletes roots before blocks, and never runs
+// beside a push.
 package mirror
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -23,6 +24,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
+	"github.com/vulcan-fs/vulcan/internal/tools/mirror/target"
 )
 
 const (
@@ -46,6 +48,8 @@ type Target interface {
 	GetRecord(ctx context.Context, name string) ([]byte, error)
 	ListRecords(ctx context.Context) ([]string, error)
 	DeleteRecord(ctx context.Context, name string) error
+	GetDeletionDeadline() time.Time
+	GetRequestLifetime() time.Duration
 }
 
 // Root is a snapshot at a target.
@@ -118,14 +122,14 @@ func readRoot(ctx context.Context, target Target, id string) Root {
 	if errors.Is(err, fs.ErrNotExist) {
 		// The error remains ErrNotExist only if a concurrent deletion has removed both records.
 		if _, err = target.GetRecord(ctx, confirmationPrefix+id); err == nil {
-			err = errors.New("the target has lost it")
+			err = damageError{errors.New("the target has lost it")}
 		}
 	}
 	if err == nil {
 		err = record.UnmarshalVT(encoded)
 	}
 	if err == nil && !record.Snapshot.GetRoot().IsDirectory() {
-		err = errors.New("it has no root directory")
+		err = damageError{errors.New("it has no root directory")}
 	}
 	if err != nil {
 		return Root{ID: id, Err: fmt.Errorf("the target's record %s cannot be read: %w", id, err)}
@@ -164,18 +168,43 @@ func (s Selector) selectRoots(roots []Root) ([]Root, error) {
 	return nil, errors.Join(errors.New(description), readErr)
 }
 
-// checkSinglePath returns an error if roots are snapshots of several directories.
-func checkSinglePath(roots []Root) error {
-	var paths []string
-	for _, root := range roots {
-		if root.Err == nil && !slices.Contains(paths, string(root.Path)) {
-			paths = append(paths, string(root.Path))
+// listNewestRoots returns the newest of roots for each path of each cluster.
+func listNewestRoots(roots []Root) (newestRoots []Root) {
+	for _, root := range slices.Backward(roots) {
+		if root.Err == nil && !slices.ContainsFunc(newestRoots, func(other Root) bool {
+			return other.ClusterId == root.ClusterId && bytes.Equal(other.Path, root.Path)
+		}) {
+			newestRoots = append(newestRoots, root)
 		}
 	}
-	if len(paths) > 1 {
-		return fmt.Errorf("the target has such snapshots of the directories %q; select one with --path", paths)
+	return newestRoots
+}
+
+// checkSingleSource returns an error if roots are snapshots of several paths or clusters.
+func checkSingleSource(roots []Root) error {
+	if newestRoots := listNewestRoots(roots); len(newestRoots) > 1 {
+		return fmt.Errorf("the target has such snapshots of several directories or clusters; select a directory "+
+			"with --path, or give an ID to --snapshot. The newest of each are:%s", formatRoots(newestRoots))
 	}
 	return nil
+}
+
+// formatRoots starts a line for each of roots.
+func formatRoots(roots []Root) string {
+	var lines strings.Builder
+	for _, root := range roots {
+		fmt.Fprintf(&lines, "\n  %s: %q of %q in cluster %s, as of %s", root.ID, root.GetSnapshot().GetName(),
+			root.GetPath(), root.GetClusterId(), root.GetTime().Format(time.RFC3339))
+	}
+	return lines.String()
+}
+
+// damageError is the target's answer that an object is absent or wrong. A failed read proves neither.
+type damageError struct{ error }
+
+func isDamage(err error) bool {
+	_, isMarked := errors.AsType[damageError](err)
+	return isMarked || errors.Is(err, target.ErrDamaged)
 }
 
 // targetReader implements snapshottree.Reader.
@@ -190,9 +219,11 @@ func (r targetReader) ReadBlock(ctx context.Context, reference *snapshotpb.Block
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		// Callers of a restore would take a wrapped ENOENT for a path of the cluster.
-		return nil, fmt.Errorf("the target is incomplete: it lacks block %s", hash)
+		return nil, damageError{fmt.Errorf("the target is incomplete: it lacks block %s", hash)}
 	case err == nil && len(data) != int(reference.Length):
-		return nil, fmt.Errorf("block %s has %d bytes at the target, expected %d", hash, len(data), reference.Length)
+		return nil, damageError{
+			fmt.Errorf("block %s has %d bytes at the target, expected %d", hash, len(data), reference.Length),
+		}
 	}
 	return data, err
 }

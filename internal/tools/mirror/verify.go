@@ -2,7 +2,9 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
@@ -39,50 +41,75 @@ func VerifySnapshots(
 	if err != nil {
 		return VerifyResult{}, err
 	}
-	result := VerifyResult{SnapshotCount: len(roots), Damaged: []DamagedSnapshot{}}
+	result := VerifyResult{Damaged: []DamagedSnapshot{}}
 	verified := &progressCounter{report: reportProgress}
-	intactTrees := make(map[string]*snapshotpb.Entry)
-	for _, root := range roots {
-		path := string(root.GetPath())
-		problems := verifyRoot(ctx, target, intactTrees[path], root, verified)
-		if ctx.Err() != nil {
-			return result, context.Cause(ctx)
+	intactRoots := make(map[string]Root)
+	for index := 0; index < len(roots); index++ {
+		root, path := roots[index], string(roots[index].GetPath())
+		base := intactRoots[path]
+		problems, err := verifyRoot(ctx, target, base.GetSnapshot().GetRoot(), root, verified)
+		// A concurrent deletion removes the records of a snapshot before its blocks.
+		var isDeleted, isBaseDeleted bool
+		if err == nil && len(problems) > 0 {
+			isDeleted, err = isRootDeleted(ctx, target, root.ID)
 		}
-		if len(problems) == 0 {
-			intactTrees[path] = root.Snapshot.Root
-		} else {
+		if err == nil && len(problems) > 0 && base.ID != "" {
+			isBaseDeleted, err = isRootDeleted(ctx, target, base.ID)
+		}
+		switch {
+		case err != nil:
+			return result, fmt.Errorf("the verification of %s is incomplete: %w", root.ID, err)
+		case len(problems) == 0:
+			intactRoots[path] = root
+			result.SnapshotCount++
+		case isDeleted:
+		case isBaseDeleted:
+			delete(intactRoots, path)
+			index--
+		default:
+			result.SnapshotCount++
 			result.Damaged = append(result.Damaged,
 				DamagedSnapshot{root.ID, path, root.GetSnapshot().GetName(), problems})
 		}
 	}
-	result.Totals = verified.totals
+	if result.Totals = verified.totals; result.SnapshotCount == 0 {
+		return result, errors.New("another command has deleted all selected snapshots during the verification")
+	}
 	return result, nil
 }
 
+func isRootDeleted(ctx context.Context, target Target, id string) (bool, error) {
+	if !errors.Is(readRoot(ctx, target, id).Err, fs.ErrNotExist) {
+		return false, nil
+	}
+	_, err := target.ListRecords(ctx) // It fails if the whole target is gone.
+	return true, err
+}
+
+// verifyRoot returns the damage that it finds as problems, and any other failure as an error.
 func verifyRoot(
 	ctx context.Context, target Target, intact *snapshotpb.Entry, root Root, verified *progressCounter,
-) (problems []string) {
-	if root.Err != nil {
-		return []string{root.Err.Error()}
-	}
+) (problems []string, err error) {
 	var mu sync.Mutex
-	err := transferNewBlocks(ctx, NewNodeReader(target), intact, root.Snapshot.Root,
-		func(ctx context.Context, _ block.Hash, reference *snapshotpb.BlockReference) error {
-			data, err := targetReader{target}.ReadBlock(ctx, reference)
-			if err == nil || ctx.Err() != nil {
-				verified.addBlock(len(data))
-				bufpool.Put(data)
-				return err
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if problems = append(problems, err.Error()); len(problems) >= maxProblemCount {
-				return fmt.Errorf("the check stopped after %d problems", maxProblemCount)
-			}
-			return nil
-		})
-	if err != nil {
-		problems = append(problems, err.Error())
+	verifyBlock := func(ctx context.Context, _ block.Hash, reference *snapshotpb.BlockReference) error {
+		data, err := targetReader{target}.ReadBlock(ctx, reference)
+		if !isDamage(err) {
+			verified.addBlock(len(data))
+			bufpool.Put(data)
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if problems = append(problems, err.Error()); len(problems) >= maxProblemCount {
+			return damageError{fmt.Errorf("the check stopped after %d problems", maxProblemCount)}
+		}
+		return nil
 	}
-	return problems
+	if err = root.Err; err == nil {
+		err = transferNewBlocks(ctx, NewNodeReader(target), intact, root.Snapshot.Root, verifyBlock)
+	}
+	if isDamage(err) {
+		return append(problems, err.Error()), nil
+	}
+	return problems, err
 }

@@ -36,10 +36,11 @@ func (c *progressCounter) addBlock(length int) {
 	}
 }
 
+type blockTransfer func(context.Context, block.Hash, *snapshotpb.BlockReference) error
+
 // transferNewBlocks calls transfer, concurrently, for each block of newer, except some that older has too.
 func transferNewBlocks(
-	ctx context.Context, readNode snapshottree.NodeReader, older, newer *snapshotpb.Entry,
-	transfer func(context.Context, block.Hash, *snapshotpb.BlockReference) error,
+	ctx context.Context, readNode snapshottree.NodeReader, older, newer *snapshotpb.Entry, transfer blockTransfer,
 ) error {
 	var mu sync.Mutex
 	isVisited := make(map[block.Hash]bool)

@@ -20,12 +20,9 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// maxIdleConnections covers the parallelism of a push or restore.
-const maxIdleConnections = 128
-
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// bucket is a backend in S3. The library retries failed requests.
+// bucket is a backend in S3. It sends each request once.
 type bucket struct {
 	client *minio.Client
 	name   string
@@ -34,7 +31,7 @@ type bucket struct {
 }
 
 // openBucket contacts only the given endpoint. In particular, it asks no instance metadata service for credentials.
-func openBucket(ctx context.Context, options Options) (_ backend, location string, _ error) {
+func openBucket(ctx context.Context, options Options) (_ *retryingBackend, location string, _ error) {
 	location, recordedEndpoint, _ := strings.Cut(options.Location, " at ")
 	rest, isS3 := strings.CutPrefix(location, "s3://")
 	name, prefix, _ := strings.Cut(rest, "/")
@@ -51,23 +48,28 @@ func openBucket(ctx context.Context, options Options) (_ backend, location strin
 	if accessKey == "" || secretKey == "" {
 		return nil, "", errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	transport, err := newTransport(endpoint.Scheme == "https", cmp.Or(options.ProgressTimeout, defaultProgressTimeout))
 	if err != nil {
 		return nil, "", err
 	}
-	transport.MaxIdleConnsPerHost = maxIdleConnections
 	b := bucket{name: name, prefix: strings.TrimLeft(path.Clean("/"+prefix)+"/", "/")}
 	b.client, err = minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(accessKey, secretKey, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: transport,
+		Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: transport, MaxRetries: 1,
 	})
 	if err != nil {
 		return nil, "", err
 	}
-	if exists, err := b.client.BucketExists(ctx, name); err != nil || !exists {
+	var exists bool
+	retrying := newRetryingBackend(b, bucketFaults)
+	err = retrying.retryRequest(ctx, func() (err error) {
+		exists, err = b.client.BucketExists(ctx, name)
+		return err
+	})
+	if err != nil || !exists {
 		return nil, "", cmp.Or(err, fmt.Errorf("the bucket %q does not exist; create it", name))
 	}
-	return b, fmt.Sprintf("s3://%s at %s", path.Join(name, b.prefix), endpoint.Scheme+"://"+endpoint.Host), nil
+	return retrying, fmt.Sprintf("s3://%s at %s://%s", path.Join(name, b.prefix), endpoint.Scheme, endpoint.Host), nil
 }
 
 func convertS3Error(err error) error {
@@ -111,12 +113,21 @@ func (b bucket) statObject(ctx context.Context, key string) error {
 }
 
 func (b bucket) deleteObject(ctx context.Context, key string) error {
-	return b.client.RemoveObject(ctx, b.name, b.prefix+key, minio.RemoveObjectOptions{})
+	err := b.client.RemoveObject(ctx, b.name, b.prefix+key, minio.RemoveObjectOptions{})
+	if errors.Is(convertS3Error(err), fs.ErrNotExist) {
+		return nil
+	} else if isRequestRefused(err) {
+		return fmt.Errorf("%w: %w", errNotExecuted, err)
+	}
+	return err
 }
 
-func (b bucket) listKeys(ctx context.Context, prefix string) iter.Seq2[string, error] {
+func (b bucket) listKeys(ctx context.Context, prefix, afterKey string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}
+		if afterKey != "" {
+			options.StartAfter = b.prefix + afterKey
+		}
 		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 			if !yield(strings.TrimPrefix(object.Key, b.prefix), object.Err) || object.Err != nil {
 				return

@@ -10,7 +10,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
@@ -72,6 +76,9 @@ func (t *Target) initializeTarget(ctx context.Context, options Options) error {
 	if !options.CanInitialize {
 		return fmt.Errorf("it is not a mirror, because it lacks %s", descriptorKey)
 	}
+	if err := options.checkNewLocation(t.Location); err != nil {
+		return err
+	}
 	masterKey, err := readKeyFile(options.KeyFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		masterKey, t.HasCreatedKey = generateRandomKey(), true
@@ -94,6 +101,15 @@ func (t *Target) initializeTarget(ctx context.Context, options Options) error {
 	return err
 }
 
+// checkNewLocation returns an error if location, which has no mirror, has had one.
+func (o Options) checkNewLocation(location string) error {
+	if slices.Contains(o.UsedLocations, location) {
+		return fmt.Errorf("the cluster has pushed to %s before, but it lacks %s now; mount its file system, or "+
+			"run 'vulcan mirror forget' to start a new mirror there", location, descriptorKey)
+	}
+	return nil
+}
+
 func generateRandomKey() []byte {
 	key := make([]byte, keyBytes)
 	_, _ = rand.Read(key) // It never fails.
@@ -102,6 +118,9 @@ func generateRandomKey() []byte {
 
 func readKeyFile(path string) ([]byte, error) {
 	contents, err := os.ReadFile(path)
+	if err == nil {
+		contents, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), contents)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,11 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
 )
@@ -16,19 +20,49 @@ import (
 // directory is a backend whose objects are files.
 type directory struct{ root string }
 
-func openDirectory(options Options) (_ backend, location string, err error) {
+// directoryFaults has a short retryTimeout, because the client of a network file system has already waited,
+// and because a bad sector also gives EIO.
+var directoryFaults = faultModel{retryTimeout: time.Minute, isTransient: func(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{
+		syscall.EIO, syscall.ESTALE, syscall.ETIMEDOUT, syscall.EAGAIN, syscall.ENOTCONN, syscall.ECONNRESET,
+		syscall.EHOSTDOWN, syscall.EHOSTUNREACH,
+	}, errno)
+}}
+
+// remoteLocationPattern matches the locations of scp and rclone, and UNC paths.
+var remoteLocationPattern = regexp.MustCompile(`^[^/]*:|^\\\\`)
+
+func openDirectory(options Options) (_ *retryingBackend, location string, err error) {
 	if options.Location == "" {
 		return nil, "", errors.New("the path is empty")
 	}
-	root, err := filepath.Abs(options.Location)
-	if err == nil && options.CanInitialize {
+	if remoteLocationPattern.MatchString(options.Location) {
+		return nil, "", errors.New("it names another machine, expected a directory or s3://BUCKET/PREFIX; " +
+			"start a local path with / or ./")
+	}
+	path, err := filepath.Abs(options.Location)
+	if err != nil {
+		return nil, "", err
+	}
+	root, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) && options.CanInitialize {
 		// A missing parent is probably a disk that is not mounted.
-		err = createDirectory(root)
+		root, err = filepath.EvalSymlinks(filepath.Dir(path))
+		if root = filepath.Join(root, filepath.Base(path)); err == nil {
+			err = options.checkNewLocation(root)
+		}
+		if err == nil {
+			err = os.Mkdir(root, 0o700)
+		}
+		if errors.Is(err, fs.ErrExist) {
+			root, err = filepath.EvalSymlinks(path)
+		}
 	}
-	if err == nil {
-		root, err = filepath.EvalSymlinks(root)
+	if err == nil && options.CanInitialize {
+		err = durablefile.SyncName(root)
 	}
-	return directory{root}, root, err
+	return newRetryingBackend(directory{root}, directoryFaults), root, err
 }
 
 func createDirectory(path string) error {
@@ -107,11 +141,12 @@ func (d directory) deleteObject(_ context.Context, key string) error {
 	return durablefile.SyncName(path)
 }
 
-func (d directory) listKeys(ctx context.Context, prefix string) iter.Seq2[string, error] {
+func (d directory) listKeys(ctx context.Context, prefix, afterKey string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		top := strings.TrimSuffix(prefix, "/")
 		err := fs.WalkDir(os.DirFS(d.root), top, func(key string, entry fs.DirEntry, err error) error {
-			if key == top && errors.Is(err, fs.ErrNotExist) || err == nil && !entry.IsDir() && !yield(key, nil) {
+			isListed := err == nil && !entry.IsDir() && key > afterKey
+			if key == top && errors.Is(err, fs.ErrNotExist) || isListed && !yield(key, nil) {
 				return fs.SkipAll
 			}
 			return cmp.Or(err, context.Cause(ctx))

@@ -8,6 +8,7 @@ import (
 	"encoding/base32"
 	"fmt"
 	"path"
+	"regexp"
 
 	siv "github.com/tink-crypto/tink-go/v2/daead/subtle"
 
@@ -47,6 +48,9 @@ func newKeySet(masterKey, salt []byte) *keySet {
 func (k *keySet) encryptName(prefix string, name []byte) string {
 	return nameEncoding.EncodeToString(requireValue(k.names.EncryptDeterministically(name, []byte(prefix))))
 }
+
+// isEncryptedName reports whether name has the alphabet of encryptName's results, and room for their 16-byte tag.
+var isEncryptedName = regexp.MustCompile(`^[A-Z2-7]{26,}$`).MatchString
 
 func (k *keySet) decryptName(prefix, key string) ([]byte, error) {
 	name, err := nameEncoding.DecodeString(path.Base(key))

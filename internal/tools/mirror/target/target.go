@@ -10,8 +10,10 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -41,8 +43,8 @@ type backend interface {
 	statObject(ctx context.Context, key string) error
 	// deleteObject succeeds if key is absent.
 	deleteObject(ctx context.Context, key string) error
-	// listKeys includes the temporary files of interrupted puts.
-	listKeys(ctx context.Context, prefix string) iter.Seq2[string, error]
+	// listKeys yields the keys above afterKey in ascending order, including the temporary files of interrupted puts.
+	listKeys(ctx context.Context, prefix, afterKey string) iter.Seq2[string, error]
 }
 
 // Options describes a target.
@@ -54,6 +56,10 @@ type Options struct {
 	KeyFile    string
 	// CanInitialize lets Open create an absent target, and its key file if that is absent too.
 	CanInitialize bool
+	// UsedLocations are values of Target.Location at which Open creates no target, because they have had one.
+	UsedLocations []string
+	// ProgressTimeout fails a request to S3 that transfers no byte for that long. The default is one minute.
+	ProgressTimeout time.Duration
 	// BytesPerSecond limits transfers. 0 is unlimited.
 	BytesPerSecond int64
 }
@@ -65,7 +71,7 @@ type Target struct {
 	// HasCreatedKey is set if Open wrote the key file.
 	HasCreatedKey bool
 
-	backend backend
+	backend *retryingBackend
 	keys    *keySet
 	// limiter is nil if the rate is unlimited.
 	limiter *rate.Limiter
@@ -89,6 +95,7 @@ func Open(ctx context.Context, options Options) (_ *Target, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the target %s: %w", options.Location, err)
 	}
+	t.backend.retryTimeout = t.backend.faults.retryTimeout
 	return t, nil
 }
 
@@ -122,12 +129,12 @@ func (t *Target) getObject(ctx context.Context, key string) ([]byte, error) {
 	return t.keys.openObject(key, sealed)
 }
 
-// listNames yields the decrypted names below prefix.
+// listNames yields the decrypted names below prefix. It omits what other programs have added, such as Thumbs.db.
 func (t *Target) listNames(ctx context.Context, prefix string) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for key, err := range t.backend.listKeys(ctx, prefix) {
 			var name []byte
-			if err == nil && isTemporaryKey(key) {
+			if err == nil && !isEncryptedName(path.Base(key)) {
 				continue
 			} else if err == nil {
 				name, err = t.keys.decryptName(prefix, key)
@@ -243,13 +250,18 @@ func (t *Target) DeleteRecord(ctx context.Context, name string) error {
 	return t.wrapError("record", name, t.backend.deleteObject(ctx, t.makeRecordKey(name)))
 }
 
-// ListRecords returns the sorted names.
+// ListRecords returns the sorted names. It fails if the target has disappeared, as an unmounted one does.
 func (t *Target) ListRecords(ctx context.Context) (names []string, _ error) {
 	for name, err := range t.listNames(ctx, recordPrefix) {
 		if err != nil {
 			return nil, t.wrapError("list", "records", err)
 		}
 		names = append(names, string(name))
+	}
+	if err := t.backend.statObject(ctx, descriptorKey); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("the target %s has disappeared: it lacks %s", t.Location, descriptorKey)
+	} else if err != nil {
+		return nil, t.wrapError("list", "records", err)
 	}
 	slices.Sort(names)
 	return names, nil

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/testing/s3server"
@@ -140,4 +142,48 @@ func TestRateLimit(t *testing.T) {
 		requireValue(opened.GetBlock(t.Context(), block.Sum(plaintext)))
 		require.InDelta(t, 20, time.Since(start).Seconds(), 0.2)
 	})
+}
+
+func TestOpenRefusesLocationsOfOtherPrograms(t *testing.T) {
+	options := newDirectoryOptions(t)
+	t.Chdir(t.TempDir())
+	for _, options.Location = range []string{"backup@offsite:vulcan", "offsite:vulcan", `\\offsite\vulcan`} {
+		_, err := Open(t.Context(), options)
+		require.ErrorContains(t, err, "names another machine")
+		require.NoDirExists(t, options.Location)
+	}
+	options.Location = "./offsite:vulcan"
+	openTarget(t, options)
+}
+
+func TestKeyFileMayHaveByteOrderMark(t *testing.T) {
+	options := newDirectoryOptions(t)
+	openTarget(t, options)
+	key := requireValue(os.ReadFile(options.KeyFile))
+	for _, format := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		require.NoError(t, os.WriteFile(options.KeyFile, requireValue(format.NewEncoder().Bytes(key)), 0o600))
+		openTarget(t, options)
+	}
+}
+
+func TestListingsOmitFilesOfOtherPrograms(t *testing.T) {
+	ctx, opened := t.Context(), openTarget(t, newDirectoryOptions(t))
+	require.NoError(t, opened.PutRecord(ctx, "root", nil))
+	name := filepath.Base(opened.makeRecordKey("root"))
+	for _, key := range []string{"records/Thumbs.db", "records/@eaDir/" + name + "@SynoEAStream", "blocks/README"} {
+		require.NoError(t, opened.backend.putObject(ctx, key, nil, false))
+	}
+	require.Equal(t, []string{"root"}, requireValue(opened.ListRecords(ctx)))
+	require.Empty(t, requireValue(listBlocks(ctx, opened)))
+
+	require.NoError(t, opened.backend.putObject(ctx, recordPrefix+"AAAAAAAA"+name, nil, false))
+	_, err := opened.ListRecords(ctx)
+	require.ErrorIs(t, err, ErrDamaged)
+}
+
+func TestListingFailsAfterTargetHasDisappeared(t *testing.T) {
+	opened := openTarget(t, newDirectoryOptions(t))
+	require.NoError(t, os.RemoveAll(opened.Location))
+	_, err := opened.ListRecords(t.Context())
+	require.ErrorContains(t, err, "has disappeared")
 }
