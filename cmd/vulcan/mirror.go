@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -84,8 +85,8 @@ administrator's credentials.`,
 			push.Target, push.Location, push.ReportProgress = opened, opened.Location, report
 			push.RetainedCount, push.IsRepair, push.AdoptedCluster = int(retainedCount), isRepair, adoptedCluster
 			push.ReportWait = func(deadline time.Time) {
-				fmt.Fprintf(os.Stderr, "Waiting until %s, because the target may still execute an unanswered "+
-					"request of an earlier deletion.\n", deadline.Format(time.RFC3339))
+				slog.Warn("waiting, because the target may still execute an unanswered request of an earlier deletion",
+					"until", deadline.Format(time.RFC3339))
 			}
 			result, err := mirror.PushSnapshots(ctx, push)
 			if finish(); err != nil {

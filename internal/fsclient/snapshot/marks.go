@@ -14,6 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
@@ -101,6 +102,9 @@ func (s *Store) compactMarks(ctx context.Context, directory uint64) error {
 	series, err := s.ReadSeries(ctx, directory)
 	if err != nil || len(series.Snapshots) == 0 {
 		return err
+	}
+	if series.HasScheduledSnapshot() && s.core.Control.Endpoint().Identity.Role != pki.RoleAdmin {
+		return nil
 	}
 	marks := s.newMarkWriter(series)
 	var previousRoot *snapshotpb.Entry

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -33,9 +34,12 @@ func (s *Store) RunSchedules(ctx context.Context, tree *treeclient.Client) (resu
 	if err != nil {
 		return result, err
 	}
-	all = slices.DeleteFunc(all, func(series *snapshotpb.Series) bool { return series.Schedule.GetIntervalNs() == 0 })
+	all = slices.DeleteFunc(all, func(series *snapshotpb.Series) bool {
+		return !series.HasSchedule() && !series.HasScheduledSnapshot()
+	})
 	var failures []error
 	var due []Request
+	isAttempted := make(map[uint64]bool)
 	for _, series := range all {
 		request, isDue := makeDueRequest(series, time.Unix(0, s.core.Clock.Now()))
 		if !isDue {
@@ -49,7 +53,7 @@ func (s *Store) RunSchedules(ctx context.Context, tree *treeclient.Client) (resu
 				"replacement, or run 'vulcan snapshot schedule --remove': %w", series.Path, syscall.ENOENT))
 		default:
 			request.Path = located.PresentPath
-			due = append(due, request)
+			due, isAttempted[series.Directory] = append(due, request), true
 		}
 	}
 	if len(due) > 0 {
@@ -71,7 +75,7 @@ func (s *Store) RunSchedules(ctx context.Context, tree *treeclient.Client) (resu
 		failures = append(failures, err)
 	}
 	for _, series := range all {
-		deletedCount, err := s.deleteExpiredSnapshots(ctx, series.Directory)
+		deletedCount, err := s.deleteExpiredSnapshots(ctx, series.Directory, isAttempted[series.Directory])
 		if result.DeletedCount += deletedCount; err != nil {
 			failures = append(failures, fmt.Errorf("expire the snapshots of %q: %w", series.Path, err))
 		}
@@ -81,25 +85,41 @@ func (s *Store) RunSchedules(ctx context.Context, tree *treeclient.Client) (resu
 
 // makeDueRequest names a snapshot after the start of its interval, which makes reruns idempotent.
 func makeDueRequest(series *snapshotpb.Series, now time.Time) (_ Request, isDue bool) {
-	start := now.UTC().Truncate(time.Duration(series.Schedule.IntervalNs))
-	name := "auto-" + start.Format("20060102T150405Z")
-	return Request{Directory: series.Directory, Name: name, IsShared: series.Schedule.IsShared, IsScheduled: true},
-		series.FindSnapshot(name) == nil
+	if !series.HasSchedule() {
+		return Request{}, false
+	}
+	prefix := snapshotpb.FormatScheduledName(now.Truncate(time.Duration(series.Schedule.IntervalNs)))
+	isDue = !slices.ContainsFunc(series.Snapshots, func(snapshot *snapshotpb.Snapshot) bool {
+		return snapshot.IsScheduled && strings.HasPrefix(snapshot.Name, prefix)
+	})
+	// Release 0.6.0 let other snapshots have such names.
+	name := prefix
+	for index := 2; series.FindSnapshot(name) != nil; index++ {
+		name = fmt.Sprint(prefix, ".", index)
+	}
+	isShared := series.Schedule.IsShared
+	return Request{Directory: series.Directory, Name: name, IsShared: isShared, IsScheduled: true}, isDue
 }
 
-func (s *Store) deleteExpiredSnapshots(ctx context.Context, directory uint64) (deletedCount int, _ error) {
+// deleteExpiredSnapshots also compacts the marks if an owner may have deleted a snapshot since, or if
+// isCreationAttempted, because a new snapshot relies on the marks that another client has logged for its predecessor.
+func (s *Store) deleteExpiredSnapshots(
+	ctx context.Context, directory uint64, isCreationAttempted bool,
+) (deletedCount int, _ error) {
 	series, err := s.ReadSeries(ctx, directory)
-	if err != nil || series.Schedule.GetIntervalNs() == 0 {
+	if err != nil || !series.HasScheduledSnapshot() {
 		return 0, err
 	}
 	var names []string
 	for _, snapshot := range series.Snapshots {
-		if snapshot.IsScheduled {
+		if snapshot.IsScheduled && series.HasSchedule() {
 			names = append(names, snapshot.Name)
 		}
 	}
-	expired := slices.DeleteFunc(names[:max(len(names)-int(series.Schedule.RetainedCount), 0)], series.IsBeingPushed)
-	if len(expired) == 0 {
+	expiredCount := max(len(names)-int(series.Schedule.GetRetainedCount()), 0)
+	expired := slices.DeleteFunc(names[:expiredCount], series.IsBeingPushed)
+	// The revision of a publication or compaction names its mark set, and that of a deletion names none.
+	if len(expired) == 0 && !isCreationAttempted && slices.Contains(series.MarkSets, series.Revision) {
 		return 0, nil
 	}
 	if err := s.DeleteSnapshots(ctx, directory, expired...); err != nil {

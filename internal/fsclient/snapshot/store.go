@@ -62,6 +62,9 @@ func (s *Store) CreateSnapshot(ctx context.Context, request Request) (created *s
 		return nil, fmt.Errorf("%w: the snapshot name %q must have 1 to 128 letters, digits or characters of "+
 			"\"._:+-\", and start with a letter or digit", syscall.EINVAL, request.Name)
 	}
+	if snapshotpb.IsScheduledName(request.Name) {
+		return nil, fmt.Errorf("%w: the snapshot name %q is reserved for schedules", syscall.EINVAL, request.Name)
+	}
 	if _, err := s.readSeriesWithout(ctx, request.Directory, request.Name); err != nil {
 		return nil, err
 	}
@@ -170,7 +173,8 @@ func (s *Store) sendUpdate(ctx context.Context, update *snapshotpb.Update) error
 	return err
 }
 
-// DeleteSnapshots removes those of names that exist, and then releases their blocks.
+// DeleteSnapshots removes those of names that exist, and then releases their blocks. In a series with scheduled
+// snapshots, a client without an administrator's credentials leaves that to RunSchedules.
 func (s *Store) DeleteSnapshots(ctx context.Context, directory uint64, names ...string) error {
 	for _, name := range names {
 		err := s.updateSeries(ctx, directory, func(update *snapshotpb.Update) {

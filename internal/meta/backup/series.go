@@ -27,6 +27,8 @@ const (
 	markBytes       = 8
 )
 
+var errSeriesChanged = fserr.New(fserr.Conflict, "another command has changed the snapshots of the directory")
+
 // makeSeriesKey puts the slot first, so that a slot is one range of each table.
 func (m *machine) makeSeriesKey(tag byte, directory uint64) []byte {
 	slotKey := binary.BigEndian.AppendUint16(m.makeKey(tag), uint16(ids.Inode(directory).Slot()))
@@ -54,6 +56,11 @@ func (s *Service) updateSeries(ctx context.Context, update *snapshotpb.Update) (
 	if err != nil {
 		return nil, err
 	}
+	if rpc.GetPeer(ctx).Role != pki.RoleAdmin {
+		if isApplied, err := m.checkClientUpdate(term, update); isApplied || err != nil {
+			return &snapshotpb.UpdateResponse{}, err
+		}
+	}
 	return &snapshotpb.UpdateResponse{}, proposeCommand(ctx, m.group, term, &backuppb.Command{
 		Action: &backuppb.Command_UpdateSeries{UpdateSeries: update},
 	})
@@ -71,7 +78,7 @@ func (m *machine) applySeriesUpdate(batch *pebble.Batch, update *snapshotpb.Upda
 		return applyMirrorUpdate(batch, seriesKey, series, update)
 	}
 	if series.Revision != update.ExpectedRevision || m.restore.GetIsImporting() {
-		return fserr.New(fserr.Conflict, "another command has changed the snapshots of the directory"), nil
+		return errSeriesChanged, nil
 	}
 	switch action := update.Action.(type) {
 	case *snapshotpb.Update_AddMarks:

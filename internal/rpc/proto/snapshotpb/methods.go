@@ -45,9 +45,6 @@ func (s *Series) FindSnapshot(name string) *Snapshot {
 	return nil
 }
 
-// HasSchedule is false for a nil series.
-func (s *Series) HasSchedule() bool { return s.GetSchedule().GetIntervalNs() != 0 }
-
 // IsEmpty reports whether the series has no snapshot, schedule or mirror.
 func (s *Series) IsEmpty() bool {
 	return len(s.Snapshots) == 0 && !s.HasSchedule() && len(s.Mirrors) == 0
