@@ -27,6 +27,25 @@ func testOpenOnOtherMountAfterUnmapSeesMappedWrites(t *testing.T, f fixture) {
 	}
 }
 
+func testGoClientAfterUnmapSeesMappedWrites(t *testing.T, f fixture) {
+	const size = 256 << 10
+	writerPath, _ := f.getPaths("file")
+	api := f.Connect(t)
+	saveFile(t, writerPath, makeRandomContent(size))
+	for range 10 {
+		file := openFile(t, writerPath, os.O_RDWR)
+		mapping, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		expected := makeRandomContent(size)
+		copy(mapping, expected)
+		require.NoError(t, unix.Munmap(mapping))
+		actual, err := api.ReadFile(t.Context(), f.getNamespacePath("file"))
+		require.NoError(t, err)
+		requireSameBytes(t, expected, string(actual))
+	}
+}
+
 func testWritebackOfMappingInUsePublishesNothing(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, "old old")
