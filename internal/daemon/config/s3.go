@@ -132,6 +132,21 @@ func (f *S3File) checkBuckets() error {
 				"in printable characters and without a trailing space", name, directory)
 		}
 	}
+	return f.checkBucketsAreDisjoint()
+}
+
+// checkBucketsAreDisjoint refuses two keys for one file, because a client's move between them would delete it.
+func (f *S3File) checkBucketsAreDisjoint() error {
+	names := slices.Sorted(maps.Keys(f.Buckets))
+	getPrefix := func(name string) string { return strings.TrimSuffix(filepath.Clean(f.Buckets[name]), "/") + "/" }
+	for _, outer := range names {
+		for _, inner := range names {
+			if inner != outer && strings.HasPrefix(getPrefix(inner), getPrefix(outer)) {
+				return fmt.Errorf("buckets.%s has %q, which is also in buckets.%s (%q), expected separate directories",
+					inner, f.Buckets[inner], outer, f.Buckets[outer])
+			}
+		}
+	}
 	return nil
 }
 

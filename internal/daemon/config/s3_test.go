@@ -50,6 +50,8 @@ func TestInvalidS3SettingsNameTheCauseAndNoSecret(t *testing.T) {
 		{`keys_file = "keys.toml"`, "", "keys_file is missing"},
 		{`runs = "/runs"`, "", "[buckets] is missing or empty"},
 		{"runs =", "my_runs =", `name "my_runs"`},
+		{`runs = "/runs"`, "runs = '/runs'\nrun42 = '/runs/42/'", `buckets.run42 has "/runs/42/", which is also in`},
+		{`runs = "/runs"`, "runs = '/runs'\nalias = '//runs'", "expected separate directories"},
 		{`"/runs"`, `"runs"`, "buckets.runs has"},
 		{"uid = 1000", "uid = 0", "uid is missing or 0"},
 		{"uid = 1000", "uid = -1", "line 4"},

@@ -164,7 +164,7 @@ func TestNoKeyOrLinkLeavesTheBucket(t *testing.T) {
 	})
 	require.True(t, err != nil || len(deleted.Errors) == 1)
 	require.Empty(t, f.listKeys("../", "", 1000))
-	require.Equal(t, []string{"sub/file", "sub/link"}, f.listKeys("", "", 1000))
+	require.Equal(t, []string{"absolute", "relative", "sub/file", "sub/link", "to-file"}, f.listKeys("", "", 1000))
 	contents, err := f.cluster.ReadFile(ctx, outside+"/file")
 	require.NoError(t, err)
 	require.Equal(t, "x", string(contents))

@@ -22,6 +22,7 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
@@ -35,6 +36,8 @@ type fileBackend struct {
 	// ctx replaces the context of each request, which the HTTP server reuses too.
 	ctx      context.Context
 	settings atomic.Pointer[config.S3Settings]
+	// downloadPermits bounds the response bodies, which outlive their requests' handlers.
+	downloadPermits *semaphore.Weighted
 }
 
 // bucket is one user's access to one bucket.

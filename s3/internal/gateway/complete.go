@@ -143,6 +143,13 @@ func (c *completion) joinParts() (record, error) {
 	if expected := c.input.MpuObjectSize; expected != nil && *expected != size {
 		return record{}, s3err.GetIncorrectMpObjectSizeErr(size, *expected)
 	}
+	var combined restriction
+	for _, part := range parts {
+		combined = combined.combine(part.Restriction)
+	}
+	if err := c.applyRestriction(file.File, combined); err != nil {
+		return record{}, err
+	}
 	r := record{ETag: c.etag, Headers: c.description.Headers}
 	if r.Checksum, err = c.combineChecksums(parts); err != nil {
 		return record{}, err
@@ -266,6 +273,7 @@ func (f *fileBackend) CompleteMultipartUpload(
 	if err != nil {
 		return result, "", err
 	}
+	applyQueryChecksum(request, input)
 	c, err := newCompletion(u, input)
 	if err != nil {
 		return result, "", err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -27,16 +28,27 @@ func (b *bucket) deleteObject(object types.ObjectIdentifier) (err error) {
 	if object.ETag != nil || object.LastModifiedTime != nil || object.Size != nil {
 		return describeError(s3err.ErrNotImplemented, "Conditions are not supported on deletes.")
 	}
-	if key.isDirectory() {
+	switch err = b.checkNotLinked(key); {
+	case err != nil:
+	case key.isDirectory():
 		err = b.deleteDirectoryObject(key)
-	} else {
-		err = b.files.Unlink(b.ctx, string(key))
+	default:
+		err = b.deleteFile(key)
 	}
 	if err != nil && !isAbsent(err) && !errors.Is(err, syscall.EISDIR) {
 		return err
 	}
 	b.removeEmptyParents(key) // This also completes an interrupted delete.
 	return nil
+}
+
+// deleteFile leaves an entry that is not an object, such as a symbolic link to a directory.
+func (b *bucket) deleteFile(key objectKey) error {
+	info, err := b.files.Stat(b.ctx, string(key))
+	if err == nil && !info.Mode().IsRegular() || err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return b.files.Unlink(b.ctx, string(key))
 }
 
 // deleteDirectoryObject leaves a directory that has entries, until the last of them is deleted.

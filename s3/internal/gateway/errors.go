@@ -17,6 +17,9 @@ func describeError(code s3err.ErrorCode, description string) error {
 	return described
 }
 
+var errTemporaryFileRemoved = describeError(s3err.ErrInternalError,
+	"The request's temporary file was removed. Repeat the request.")
+
 // isRemoved reports whether a path, or an inode that a call had resolved, does not exist.
 func isRemoved(err error) bool {
 	return errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE)

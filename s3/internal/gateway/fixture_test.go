@@ -238,3 +238,28 @@ func (f *fixture) listUploadKeys() (keys []string) {
 	}
 	return keys
 }
+
+func (f *fixture) headObject(key string) *s3.HeadObjectOutput {
+	f.Helper()
+	object, err := f.s3.HeadObject(f.Context(), &s3.HeadObjectInput{Bucket: bucketName, Key: &key})
+	require.NoError(f, err)
+	return object
+}
+
+// copyObject copies source, which begins with its bucket.
+func (f *fixture) copyObject(source, key string) error {
+	_, err := f.s3.CopyObject(f.Context(), &s3.CopyObjectInput{Bucket: bucketName, Key: &key, CopySource: &source})
+	return err
+}
+
+// copyPart adds source, which begins with its bucket, as the next part of u.
+func (f *fixture) copyPart(u *testUpload, source string) error {
+	number := int32(len(u.parts) + 1)
+	part, err := f.s3.UploadPartCopy(f.Context(), &s3.UploadPartCopyInput{
+		Bucket: bucketName, Key: u.key, UploadId: u.id, PartNumber: &number, CopySource: &source,
+	})
+	if err == nil {
+		u.parts = append(u.parts, types.CompletedPart{PartNumber: &number, ETag: part.CopyPartResult.ETag})
+	}
+	return err
+}

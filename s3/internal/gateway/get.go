@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"mime"
 	"path"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -38,7 +39,23 @@ func (b *bucket) openObject(key objectKey) (*openedFile, error) {
 	return nil, s3err.GetAPIError(s3err.ErrNoSuchKey)
 }
 
-func (f *fileBackend) GetObject(request context.Context, input *s3.GetObjectInput) (_ *s3.GetObjectOutput, err error) {
+func (f *fileBackend) GetObject(request context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
+	if !f.downloadPermits.TryAcquire(1) {
+		return nil, s3err.GetAPIError(s3err.ErrSlowDown)
+	}
+	releasePermit := sync.OnceFunc(func() { f.downloadPermits.Release(1) })
+	output, err := f.openResponse(request, input)
+	if err != nil {
+		releasePermit()
+	} else {
+		output.Body.(*responseBody).releasePermit = releasePermit
+	}
+	return output, err
+}
+
+func (f *fileBackend) openResponse(
+	request context.Context, input *s3.GetObjectInput,
+) (_ *s3.GetObjectOutput, err error) {
 	defer convertError(&err)
 	object, err := f.openObject(request, input.Bucket, input.Key, aws.ToString(input.VersionId))
 	if err != nil {
@@ -75,6 +92,9 @@ func describeResponse(object *openedFile, input *s3.GetObjectInput) (*s3.GetObje
 	if err != nil {
 		return nil, err
 	}
+	if input.PartNumber != nil && size > 0 {
+		isRange, output.PartsCount = true, new(int32(1))
+	}
 	if isRange {
 		output.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, size))
 	} else if input.ChecksumMode == types.ChecksumModeEnabled {
@@ -90,6 +110,8 @@ func describeResponse(object *openedFile, input *s3.GetObjectInput) (*s3.GetObje
 type responseBody struct {
 	file        *client.File
 	offset, end int64
+	// releasePermit is nil if the body is not sent.
+	releasePermit func()
 }
 
 // Read logs a failure, because the client sees only a connection that ends early.
@@ -109,10 +131,15 @@ func (r *responseBody) WriteTo(destination io.Writer) (int64, error) {
 	return copyPipelined(r, destination)
 }
 
-func (r *responseBody) Close() error { return r.file.Close() }
+func (r *responseBody) Close() error {
+	if r.releasePermit != nil {
+		r.releasePermit()
+	}
+	return r.file.Close()
+}
 
 func (f *fileBackend) HeadObject(request context.Context, input *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
-	object, err := f.GetObject(request, &s3.GetObjectInput{
+	object, err := f.openResponse(request, &s3.GetObjectInput{
 		Bucket: input.Bucket, Key: input.Key, VersionId: input.VersionId, PartNumber: input.PartNumber,
 		Range: input.Range, ChecksumMode: input.ChecksumMode, IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch,
 		IfModifiedSince: input.IfModifiedSince, IfUnmodifiedSince: input.IfUnmodifiedSince,
@@ -129,6 +156,7 @@ func (f *fileBackend) HeadObject(request context.Context, input *s3.HeadObjectIn
 		ContentType: object.ContentType, ContentEncoding: object.ContentEncoding,
 		ContentLanguage: object.ContentLanguage, ExpiresString: object.ExpiresString, Metadata: object.Metadata,
 		ContentLength: object.ContentLength, ContentRange: object.ContentRange, ChecksumType: object.ChecksumType,
+		PartsCount: object.PartsCount,
 	}
 	findChecksum(object, "").storeIn(output)
 	return output, err

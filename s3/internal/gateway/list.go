@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strconv"
@@ -76,18 +78,20 @@ func (l *listing) visitDirectory(directoryKey string) error {
 func (l *listing) visitEntry(next listedEntry) error {
 	switch next.entry.Type() {
 	case fs.ModeDir:
-		if l.findCommonPrefix(next.key) == "" {
+		if findCommonPrefix(next.key, l.prefix, l.delimiter) == "" {
 			return l.visitDirectory(next.key)
 		}
 	case fs.ModeSymlink:
-		// Links to directories are not followed, because they can form cycles.
 		target, err := l.files.Stat(l.ctx, next.key)
-		if isAbsent(err) || errors.Is(err, fs.ErrPermission) || err == nil && !target.Mode().IsRegular() {
+		switch {
+		case errors.Is(err, fs.ErrPermission): // It is listed like an unreadable file, so that a download fails.
+		case err != nil:
+			return ignoreAbsence(err)
+		case !target.Mode().IsRegular():
 			return nil
-		} else if err != nil {
-			return err
+		default:
+			next.entry = fs.FileInfoToDirEntry(target)
 		}
-		next.entry = fs.FileInfoToDirEntry(target)
 	case 0:
 	default:
 		return nil
@@ -96,17 +100,39 @@ func (l *listing) visitEntry(next listedEntry) error {
 	return nil
 }
 
-// findCommonPrefix returns what represents key in the listing, or "" if key is listed itself.
-func (l *listing) findCommonPrefix(key string) string {
-	index := strings.Index(key[len(l.prefix):], l.delimiter)
-	if l.delimiter == "" || index < 0 {
+// findCommonPrefix returns what represents key in a listing, or "" if key is listed itself. key begins with prefix.
+func findCommonPrefix(key, prefix, delimiter string) string {
+	index := strings.Index(key[len(prefix):], delimiter)
+	if delimiter == "" || index < 0 {
 		return ""
 	}
-	return key[:len(l.prefix)+index+len(l.delimiter)]
+	return key[:len(prefix)+index+len(delimiter)]
+}
+
+// checkEncodable refuses a key that XML 1.0 cannot carry, unless the request has asked for URL encoding.
+func checkEncodable(request context.Context, key string) error {
+	isInvalid := func(r rune) bool { return r < ' ' && !strings.ContainsRune("\t\n\r", r) || r == 0xfffe || r == 0xffff }
+	if strings.ContainsFunc(key, isInvalid) && !getQuery(request).Has("encoding-type") {
+		return describeError(s3err.ErrInvalidRequest,
+			fmt.Sprintf("XML cannot carry the key %q. Repeat the listing with encoding-type=url.", key))
+	}
+	return nil
+}
+
+// visitPrefix adds the keys of the deepest directory that the prefix names, unless a symbolic link leads there.
+func (l *listing) visitPrefix() error {
+	directoryKey := strings.Clone(l.prefix[:strings.LastIndexByte(l.prefix, '/')+1])
+	if _, keyErr := parseKey(directoryKey); keyErr != nil && directoryKey != "" || l.maxCount == 0 {
+		return nil //nolint:nilerr // No key has such a prefix.
+	}
+	if link, err := l.findLinkedDirectory(strings.TrimSuffix(directoryKey, "/")); link != "" || err != nil {
+		return ignoreAbsence(err)
+	}
+	return l.visitDirectory(directoryKey)
 }
 
 func (l *listing) addKey(next listedEntry) {
-	commonPrefix := l.findCommonPrefix(next.key)
+	commonPrefix := findCommonPrefix(next.key, l.prefix, l.delimiter)
 	if commonPrefix != "" {
 		next.key = commonPrefix
 	}
@@ -157,11 +183,15 @@ func (f *fileBackend) ListObjects(
 		bucket: b, prefix: aws.ToString(input.Prefix), delimiter: aws.ToString(input.Delimiter),
 		marker: aws.ToString(input.Marker), maxCount: int(aws.ToInt32(input.MaxKeys)),
 	}
-	directoryKey := l.prefix[:strings.LastIndexByte(l.prefix, '/')+1]
-	if _, keyErr := parseKey(directoryKey); (keyErr == nil || directoryKey == "") && l.maxCount > 0 {
-		if err := l.visitDirectory(strings.Clone(directoryKey)); err != nil {
-			return result, err
-		}
+	err = l.visitPrefix()
+	for _, listed := range l.entries {
+		err = cmp.Or(err, checkEncodable(request, listed.key))
+	}
+	for _, common := range l.prefixes {
+		err = cmp.Or(err, checkEncodable(request, *common.Prefix))
+	}
+	if err != nil {
+		return result, err
 	}
 	objects := make([]s3response.Object, len(l.entries))
 	err = runInParallel(len(objects), func(index int) (err error) {

@@ -62,3 +62,45 @@ func TestListingHasEachKeyOnceInByteOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyThatXMLCannotCarryNeedsURLEncoding(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.writeFile("a\x01b", ""))
+	_, err := f.s3.ListObjects(t.Context(), &s3.ListObjectsInput{Bucket: bucketName})
+	f.requireCode("InvalidRequest", err)
+	listed, err := f.s3.ListObjects(t.Context(), &s3.ListObjectsInput{Bucket: bucketName, EncodingType: "url"})
+	require.NoError(t, err)
+	require.Equal(t, "a%01b", *listed.Contents[0].Key)
+}
+
+func TestUploadListingHasEachUploadOfItsPrefixOnce(t *testing.T) {
+	f := newFixture(t)
+	for _, key := range strings.Fields("earlier failed/a failed/a failed/b/1 failed/b/2 failed/c running/a") {
+		f.startUpload(key)
+	}
+	listUploads := func(delimiter string, pageSize int32, shouldAbort bool) (keys []string) {
+		input := &s3.ListMultipartUploadsInput{
+			Bucket: bucketName, Prefix: new("failed/"), Delimiter: &delimiter, MaxUploads: &pageSize,
+		}
+		for isTruncated := true; isTruncated; {
+			page, err := f.s3.ListMultipartUploads(t.Context(), input)
+			require.NoError(t, err)
+			for _, listed := range page.Uploads {
+				if keys = append(keys, *listed.Key); shouldAbort {
+					require.NoError(t, f.abortUpload(testUpload{key: listed.Key, id: listed.UploadId}))
+				}
+			}
+			for _, common := range page.CommonPrefixes {
+				keys = append(keys, *common.Prefix)
+			}
+			isTruncated = *page.IsTruncated
+			input.KeyMarker, input.UploadIdMarker = page.NextKeyMarker, page.NextUploadIdMarker
+		}
+		return slices.Sorted(slices.Values(keys))
+	}
+	for _, pageSize := range []int32{1, 2, 1000} {
+		require.Equal(t, []string{"failed/a", "failed/a", "failed/b/", "failed/c"}, listUploads("/", pageSize, false))
+	}
+	require.Equal(t, []string{"failed/a", "failed/a", "failed/b/1", "failed/b/2", "failed/c"}, listUploads("", 1, true))
+	require.Equal(t, []string{"earlier", "running/a"}, f.listUploadKeys())
+}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -45,7 +44,7 @@ func (f *fileBackend) CreateMultipartUpload(
 	u, err := b.createUpload(record{
 		Key: key, Checksum: checksum{Algorithm: input.ChecksumAlgorithm, Type: input.ChecksumType},
 		Headers: newHeaders(input.CacheControl, input.ContentDisposition, input.ContentEncoding,
-			input.ContentLanguage, input.ContentType, input.Expires, input.Metadata),
+			input.ContentLanguage, input.ContentType, input.Expires, mergeQueryMetadata(request, input.Metadata)),
 	})
 	if err != nil {
 		return result, err
@@ -62,6 +61,7 @@ func (f *fileBackend) UploadPart(
 	if err != nil {
 		return nil, err
 	}
+	applyQueryChecksum(request, input)
 	declared := u.description.Checksum.Algorithm
 	body := requestBody{input.Body, input.ContentLength, findChecksum(input, cmp.Or(input.ChecksumAlgorithm, declared))}
 	if declared != "" && body.expected.Algorithm != declared {
@@ -82,7 +82,8 @@ func (f *fileBackend) UploadPartCopy(
 	if err != nil {
 		return result, err
 	}
-	source, err := f.openCopySource(request, aws.ToString(input.CopySource), backend.PreConditions{
+	destination := objectAddress{u.bucket, u.description.Key}
+	source, err := f.openCopySource(request, aws.ToString(input.CopySource), destination, backend.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	})
@@ -103,6 +104,7 @@ func (f *fileBackend) UploadPartCopy(
 		if r.Checksum.Type != types.ChecksumTypeFullObject {
 			r.Checksum = checksum{}
 		}
+		r.Restriction = source.restriction
 		return r, err
 	})
 	if err != nil {
@@ -167,69 +169,4 @@ func (f *fileBackend) ListParts(
 		return nil
 	})
 	return result, err
-}
-
-// listOpenUploads returns the user's uploads, sorted by key and then by age.
-func (b *bucket) listOpenUploads() ([]s3response.Upload, error) {
-	entries, err := b.files.ReadDir(b.ctx, b.getUserDirectory("."))
-	if isAbsent(err) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	uploads := make([]s3response.Upload, len(entries))
-	err = runInParallel(len(entries), func(index int) error {
-		u, err := b.openUpload(entries[index].Name())
-		if errors.Is(err, s3err.GetAPIError(s3err.ErrNoSuchUpload)) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if isOpen, err := u.checkExistence(u.getPath(partsName)); !isOpen {
-			return err
-		}
-		created, err := parseUploadID(u.id)
-		owner := strconv.FormatUint(uint64(b.user.UID), 10)
-		uploads[index] = s3response.Upload{
-			Key:               string(u.description.Key),
-			UploadID:          u.id,
-			Initiated:         created,
-			StorageClass:      types.StorageClassStandard,
-			Owner:             s3response.Owner{ID: owner},
-			Initiator:         s3response.Initiator{ID: owner},
-			ChecksumAlgorithm: u.description.Checksum.Algorithm,
-			ChecksumType:      u.description.Checksum.Type,
-		}
-		return err
-	})
-	uploads = slices.DeleteFunc(uploads, func(listed s3response.Upload) bool { return listed.Key == "" })
-	slices.SortStableFunc(uploads, func(a, b s3response.Upload) int { return strings.Compare(a.Key, b.Key) })
-	return uploads, err
-}
-
-func (f *fileBackend) ListMultipartUploads(
-	request context.Context, input *s3.ListMultipartUploadsInput,
-) (result s3response.ListMultipartUploadsResult, err error) {
-	defer convertError(&err)
-	b, err := f.openBucket(request, *input.Bucket)
-	if err != nil {
-		return result, err
-	}
-	uploads, err := b.listOpenUploads()
-	if err != nil {
-		return result, err
-	}
-	result = s3response.ListMultipartUploadsResult{
-		Bucket: b.name, Prefix: aws.ToString(input.Prefix), Delimiter: aws.ToString(input.Delimiter),
-		KeyMarker: aws.ToString(input.KeyMarker), UploadIDMarker: aws.ToString(input.UploadIdMarker),
-		MaxUploads: int(aws.ToInt32(input.MaxUploads)),
-	}
-	page, err := backend.ListMultipartUploads(
-		uploads, result.Prefix, result.Delimiter, result.KeyMarker, result.UploadIDMarker, result.MaxUploads)
-	if err != nil {
-		return result, err
-	}
-	result.Uploads, result.CommonPrefixes, result.IsTruncated = page.Uploads, page.CommonPrefixes, page.IsTruncated
-	result.NextKeyMarker, result.NextUploadIDMarker = page.NextKeyMarker, page.NextUploadIDMarker
-	return result, nil
 }

@@ -258,3 +258,25 @@ func TestUploadsExpireAfterAWeek(t *testing.T) {
 	expireAfter(uploadLifetime + resultLifetime)
 	require.Equal(t, []string{"project", "project/completed"}, f.listPaths())
 }
+
+func TestAbortNeedsNoQuota(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	u := f.startUpload("file", "part")
+	require.NoError(t, f.cluster.SetQuota(ctx, f.directory, client.QuotaAmount{Bytes: 1, Files: 1}))
+	f.requireCode("QuotaExceeded", f.putObject("other", "data"))
+	require.NoError(t, f.abortUpload(u))
+	require.Empty(t, f.listUploadKeys())
+	f.requireCode("NoSuchUpload", f.completeUpload(u))
+}
+
+func TestPartWhoseTemporaryFileIsRemovedCanBeRepeated(t *testing.T) {
+	f := newFixture(t)
+	started := f.startUpload("file")
+	files := f.files.WithUser(client.User{UID: alice.UID, GID: alice.GID})
+	u, err := (&bucket{ctx: t.Context(), files: files, user: alice}).openUpload(*started.id)
+	require.NoError(t, err)
+	_, _, err = u.saveFile(u.getPartPath(1), true, func(file *client.File) (record, error) {
+		return record{}, f.files.Unlink(t.Context(), file.Name())
+	})
+	require.Equal(t, errTemporaryFileRemoved, err)
+}

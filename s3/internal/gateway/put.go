@@ -6,8 +6,6 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
@@ -72,11 +70,12 @@ func (f *fileBackend) PutObject(
 	if err := cmp.Or(err, conditionErr, checkFormFields(request)); err != nil {
 		return output, err
 	}
+	applyQueryChecksum(request, &input)
 	readBody := func(destination io.Writer) (record, error) {
 		body := requestBody{input.Body, input.ContentLength, findChecksum(&input, input.ChecksumAlgorithm)}
 		r, err := body.copyTo(destination)
 		r.Headers = newHeaders(input.CacheControl, input.ContentDisposition, input.ContentEncoding,
-			input.ContentLanguage, input.ContentType, input.Expires, input.Metadata)
+			input.ContentLanguage, input.ContentType, input.Expires, mergeQueryMetadata(request, input.Metadata))
 		return r, err
 	}
 	var r record
@@ -90,91 +89,5 @@ func (f *fileBackend) PutObject(
 	}
 	output.ETag, output.ChecksumType = r.ETag, r.Checksum.Type
 	r.Checksum.storeIn(&output)
-	return output, nil
-}
-
-// openCopySource opens the object that an x-amz-copy-source header names.
-func (f *fileBackend) openCopySource(
-	request context.Context, header string, conditions backend.PreConditions,
-) (*openedFile, error) {
-	name, key, versionID, err := backend.ParseCopySource(header)
-	if err != nil {
-		return nil, err
-	}
-	source, err := f.openObject(request, &name, &key, versionID)
-	if err != nil {
-		return nil, err
-	}
-	if err := backend.EvaluateCopySourcePreconditions(source.ETag, source.info.ModTime(), conditions); err != nil {
-		source.Discard()
-		return nil, err
-	}
-	return source, nil
-}
-
-// copyRange shares the blocks of source, unless it must compute a checksum with algorithm.
-func copyRange(
-	destination *client.File, source *openedFile, offset, length int64, algorithm types.ChecksumAlgorithm,
-) (r record, err error) {
-	isWhole := length == source.info.Size()
-	isKnown := isWhole && source.Checksum.Algorithm == algorithm && source.Checksum.Type == types.ChecksumTypeFullObject
-	if algorithm != "" && !isKnown {
-		r, _, err = copyAndHash(destination, io.NewSectionReader(source, offset, length), algorithm)
-		return r, err
-	}
-	if isWhole {
-		r.ETag, r.Checksum = source.ETag, source.Checksum
-	}
-	if length > 0 {
-		_, err = destination.CopyRange(source.File, offset, 0, length)
-	}
-	return r, err
-}
-
-func (f *fileBackend) CopyObject(
-	request context.Context, input s3response.CopyObjectInput,
-) (output s3response.CopyObjectOutput, err error) {
-	defer convertError(&err)
-	b, key, err := f.openKey(request, input.Bucket, input.Key)
-	mayReplace, conditionErr := parseWriteConditions(input.IfMatch, input.IfNoneMatch)
-	if err := cmp.Or(err, conditionErr); err != nil {
-		return output, err
-	}
-	source, err := f.openCopySource(request, aws.ToString(input.CopySource), backend.PreConditions{
-		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
-		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
-	})
-	if err != nil {
-		return output, err
-	}
-	defer source.Discard()
-	stored := source.Headers
-	if input.MetadataDirective == types.MetadataDirectiveReplace {
-		stored = newHeaders(input.CacheControl, input.ContentDisposition, input.ContentEncoding,
-			input.ContentLanguage, input.ContentType, input.Expires, input.Metadata)
-	} else if name, path, _, _ := backend.ParseCopySource(*input.CopySource); name == b.name && path == string(key) {
-		return output, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
-	}
-	r, info := record{ETag: source.ETag, Headers: stored}, source.info
-	switch {
-	case !key.isDirectory():
-		r, info, err = b.saveObject(key, mayReplace, func(file *client.File) (record, error) {
-			algorithm := findChecksum(&input, input.ChecksumAlgorithm).Algorithm
-			r, err := copyRange(file, source, 0, source.info.Size(), algorithm)
-			r.Headers = stored
-			return r, err
-		})
-	case info.Size() > 0:
-		err = s3err.GetAPIError(s3err.ErrDirectoryObjectContainsData)
-	default:
-		err = b.saveDirectoryObject(key, mayReplace, r)
-	}
-	if err != nil {
-		return output, err
-	}
-	output.CopyObjectResult = &s3response.CopyObjectResult{
-		ETag: &r.ETag, LastModified: new(info.ModTime()), ChecksumType: r.Checksum.Type,
-	}
-	r.Checksum.storeIn(output.CopyObjectResult)
 	return output, nil
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -13,11 +14,14 @@ import (
 
 const recordXattr = "user.s3"
 
-// record is what S3 stores beside the bytes. It is valid only for the inode and version that it names (O1):
-// a write through a mount keeps the extended attribute, and a copy takes it along.
+// record is what S3 stores beside the bytes. It is valid only for the bytes that it names (O1), because a write
+// through a mount keeps the extended attribute.
 type record struct {
 	Inode   uint64 `json:"inode"`
 	Version uint64 `json:"version"`
+	// BlockListHash identifies the bytes after a restore or a clone, which have another inode or version.
+	// Directories and the records of release 0.6.0 have none.
+	BlockListHash []byte `json:"block_list_hash,omitempty"`
 	// ETag is quoted. It is empty for a directory that is not an object.
 	ETag     string   `json:"etag,omitempty"`
 	Checksum checksum `json:"checksum,omitzero"`
@@ -26,6 +30,8 @@ type record struct {
 	Key objectKey `json:"key,omitempty"`
 	// ObjectName is set for the claim of a completion.
 	ObjectName string `json:"object_name,omitempty"`
+	// Restriction is set for a part that was copied.
+	Restriction restriction `json:"restriction,omitzero"`
 }
 
 // headers are returned as they were sent.
@@ -67,6 +73,11 @@ func writeRecord(file *client.File, r record) (fs.FileInfo, error) {
 		return nil, err
 	}
 	r.Inode, r.Version = getAttributes(info).Inode, getAttributes(info).Version
+	if !info.IsDir() {
+		if r.BlockListHash, err = file.HashBlockList(); err != nil {
+			return nil, err
+		}
+	}
 	encoded, err := json.Marshal(r)
 	if err != nil {
 		return nil, err
@@ -83,14 +94,33 @@ func readRecord(file *client.File) (r record, info fs.FileInfo, err error) {
 	if err != nil && !errors.Is(err, syscall.ENODATA) {
 		return r, nil, err
 	}
-	attributes := getAttributes(info)
-	if json.Unmarshal(encoded, &r) != nil || r.Inode != attributes.Inode || r.Version != attributes.Version {
+	if json.Unmarshal(encoded, &r) != nil {
 		r = record{}
+	} else if r, err = r.selectValidFields(file, info); err != nil {
+		return r, nil, err
 	}
 	if r.ETag == "" && !info.IsDir() {
 		r.ETag = deriveETag(info)
 	}
 	return r, info, nil
+}
+
+// selectValidFields returns the part of r that describes the version that file has open.
+func (r record) selectValidFields(file *client.File, info fs.FileInfo) (record, error) {
+	attributes := getAttributes(info)
+	switch {
+	case info.IsDir(), r.Inode == attributes.Inode && r.Version == attributes.Version:
+		return r, nil
+	case r.BlockListHash == nil && r.Inode != attributes.Inode:
+		return record{Headers: r.Headers}, nil // Probably a restored file, but nothing proves its ETag.
+	case r.BlockListHash == nil:
+		return record{}, nil
+	}
+	hash, err := file.HashBlockList()
+	if err != nil || !bytes.Equal(hash, r.BlockListHash) {
+		return record{}, err
+	}
+	return r, nil
 }
 
 // deriveETag has the suffix of a multipart ETag, so that clients do not compare it with an MD5.

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
@@ -27,7 +28,7 @@ const (
 	// region is reported to clients. A signature may name any other.
 	region             = "us-east-1"
 	maxConnectionCount = 16384
-	// maxRequestCount bounds the memory of transfers. Further requests get SlowDown.
+	// maxRequestCount bounds the running requests, and separately the downloads. Further ones get SlowDown.
 	maxRequestCount = 1024
 	// idleTimeout ends a connection on which one read or write has made no progress.
 	idleTimeout = 5 * time.Minute
@@ -42,7 +43,9 @@ type Server struct {
 // New returns a gateway to cluster. registerer may be nil.
 func New(cluster *client.Client, settings *config.S3Settings, registerer prometheus.Registerer) *Server {
 	s := &Server{
-		backend: &fileBackend{cluster: cluster, ctx: context.Background()},
+		backend: &fileBackend{
+			cluster: cluster, ctx: context.Background(), downloadPermits: semaphore.NewWeighted(maxRequestCount),
+		},
 		requests: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "vulcan_s3_requests_total", Help: "S3 requests, by HTTP method and status.",
 		}, []string{"method", "status"}),
@@ -71,7 +74,7 @@ func (s *Server) Serve(ctx context.Context, reportAddress func(net.Addr)) error 
 		accountService{settings: &s.backend.settings}, nil, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithAllowAnyRegion(), s3api.WithHealth(config.S3HealthPath),
 		s3api.WithConcurrencyLimiter(maxConnectionCount, maxRequestCount), s3api.WithWrapListener(s.wrapListener),
-		s3api.WithMiddleware("/", s.countRequest), s3api.WithMiddleware("/", refuseUnsupportedHeaders),
+		s3api.WithMiddleware("/", s.countRequest), s3api.WithMiddleware("/", refuseUnsupportedFeatures),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) {
 			reportAddress(addresses[0])
 			close(isListening)

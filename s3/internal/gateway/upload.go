@@ -134,6 +134,15 @@ func (u *upload) saveFile(filePath string, mayReplace bool, fill fillFunc) (r re
 	if err == nil {
 		err = file.Publish(filePath, mayReplace)
 	}
+	if !isAbsent(err) {
+		return r, info, err
+	}
+	// The cluster also removes the temporary file when this gateway's session expires.
+	current, claimErr := u.findClaim()
+	exists, statErr := u.checkExistence(path.Dir(filePath))
+	if current.record == nil && exists || claimErr != nil || statErr != nil {
+		return r, info, cmp.Or(claimErr, statErr, errTemporaryFileRemoved)
+	}
 	return r, info, u.convertAbsence(err)
 }
 
@@ -177,6 +186,15 @@ func (u *upload) createClaim(c claim) (bool, error) {
 	return err == nil, err
 }
 
+// createAbortClaim is createClaim that needs no quota. It links the description, which has no ObjectName.
+func (u *upload) createAbortClaim(number int) (bool, error) {
+	err := u.files.Link(u.ctx, u.getPath(descriptionName), u.getNumberedPath(claimPrefix, number))
+	if errors.Is(err, syscall.EEXIST) {
+		return false, nil
+	}
+	return err == nil, u.convertAbsence(err)
+}
+
 // withdrawClaim prevents the publication of a completion's object, and reports whether it came too late.
 func (u *upload) withdrawClaim(c claim) (isPublished bool, err error) {
 	withdrawnPath := u.getNumberedPath(withdrawnPrefix, c.number)
@@ -202,7 +220,7 @@ func (u *upload) abort() error {
 		switch {
 		case err != nil:
 		case c.record == nil:
-			hasEnded, err = u.createClaim(claim{c.number, &record{}})
+			hasEnded, err = u.createAbortClaim(c.number)
 		case c.ObjectName == "":
 			hasEnded = true
 		default:

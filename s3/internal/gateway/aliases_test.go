@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNoDeleteOrListingFollowsALinkToADirectory(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.requireSuccess(f.putObject("run42/sub/sample", "reads"), f.putObject("run42/empty/", ""),
+		f.files.Symlink(ctx, "run42", "latest"))
+	for _, prefix := range []string{"latest", "latest/", "latest/sub/", "latest/sub/sam"} {
+		require.Empty(t, f.listKeys(prefix, "", 1000), prefix)
+	}
+	f.requireCode("AccessDenied", f.deleteObject("latest/sub/sample"))
+	f.requireCode("AccessDenied", f.deleteObject("latest/empty/"))
+	f.requireSuccess(f.deleteObject("latest/absent"), f.deleteObject("latest"), f.deleteObject("latest/"))
+	f.requireObject("latest/sub/sample", "reads")
+	require.Equal(t, []string{"latest", "run42", "run42/empty", "run42/sub", "run42/sub/sample"}, f.listPaths())
+
+	f.requireSuccess(f.files.Symlink(ctx, "run42/sub/sample", "sample"), f.deleteObject("sample"))
+	f.requireGetCode("NoSuchKey", "sample")
+	f.requireObject("run42/sub/sample", "reads")
+}
+
+func TestCopyBetweenTwoKeysOfOneFileIsRefused(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.requireSuccess(f.putObject("run42/sample", "reads"), f.files.Symlink(ctx, "run42", "latest"))
+	settings := f.newSettings()
+	settings.Buckets["alias"] = f.directory + "/latest"
+	require.NoError(t, f.server.Reload(settings))
+	for _, source := range []string{"runs/latest/sample", "alias/sample"} {
+		f.requireCode("InvalidRequest", f.copyObject(source, "run42/sample"))
+		u := f.startUpload("run42/sample")
+		f.requireCode("InvalidRequest", f.copyPart(&u, source))
+	}
+	f.requireCode("InvalidRequest", f.copyObject("runs/run42/sample", "latest/sample"))
+	f.requireSuccess(f.copyObject("runs/run42/sample", "latest/other"), f.copyObject("alias/sample", "new/sample"))
+	for _, key := range []string{"run42/sample", "run42/other", "new/sample"} {
+		f.requireObject(key, "reads")
+	}
+}
