@@ -188,7 +188,9 @@ func (w *Writer) sealBufferLocked(buffer *dirtyBuffer) {
 	source.length = len(source.data)
 	w.isStreaming = source.length == chunkSize
 	w.uploadingBytes.Store(w.uploadingBytes.Load() + int64(buffer.allocatedBytes))
-	go w.uploadBlock(source, source.data, buffer.allocatedBytes, w.content.base.retain())
+	data, allocatedBytes, version := source.data, buffer.allocatedBytes, w.content.base.retain()
+	user := fairqueue.User(w.user.Load())
+	w.store.uploads.startUpload(user, func() { w.uploadBlock(user, source, data, allocatedBytes, version) })
 }
 
 // packExtentsLocked replaces the data of source with that of its extents, in order.
@@ -210,9 +212,11 @@ func (w *Writer) packExtentsLocked(source *blockSource, extents []extent) {
 
 // uploadBlock stores a sealed block, adds it to the protection of version, and
 // transfers its memory to the cache.
-func (w *Writer) uploadBlock(source *blockSource, data []byte, allocatedBytes int, version *openVersion) {
+func (w *Writer) uploadBlock(
+	user fairqueue.User, source *blockSource, data []byte, allocatedBytes int, version *openVersion,
+) {
 	store := w.store
-	ctx := fairqueue.WithUser(store.ctx, fairqueue.User(w.user.Load()))
+	ctx := fairqueue.WithUser(store.ctx, user)
 	_ = store.uploadSlots.Acquire(context.WithoutCancel(ctx), 1) // It fails only if its context ends.
 	source.hash, source.uploadStartTime = block.Sum(data), time.Now()
 	pin, err := store.putBlock(ctx, source.hash, data)

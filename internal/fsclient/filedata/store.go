@@ -89,6 +89,7 @@ type Store struct {
 	metrics     *metrics
 	buffers     *bufferBudget
 	uploadSlots *fairqueue.Semaphore
+	uploads     uploadQueues
 	holds       holdTable
 	// reservations has a *reservation key for each one that needs a renewal.
 	reservations  sync.Map
