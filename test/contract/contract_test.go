@@ -64,12 +64,17 @@ func TestContract(t *testing.T) {
 func (f fixture) runCase(name string, run func(fixture)) {
 	f.Run(name, func(t *testing.T) {
 		t.Parallel()
-		path, err := os.MkdirTemp(f.cluster.Mounts[0], "case")
-		require.NoError(t, err)
-		f.T, f.directory = t, "/"+filepath.Base(path)
-		f.a, f.b = f.newActor(0), f.newActor(1)
-		run(f)
+		run(f.newSubtestFixture(t))
 	})
+}
+
+// newSubtestFixture returns a new directory for t.
+func (f fixture) newSubtestFixture(t *testing.T) fixture {
+	path, err := os.MkdirTemp(f.cluster.Mounts[0], "case")
+	require.NoError(t, err)
+	f.T, f.directory = t, "/"+filepath.Base(path)
+	f.a, f.b = f.newActor(0), f.newActor(1)
+	return f
 }
 
 func (f fixture) newActor(machineIndex int) actor {

@@ -40,6 +40,9 @@ var mountCases = []func(fixture){
 	testDatabaseNameDoesNotRestrictOtherLocks,
 	testBindMountKeepsWholeVersions,
 	testDescriptorIsReopenedForWritingBesideAReader,
+	testSaveThatWouldDropAnAppendIsInHistory,
+	testMappedFillMergesAfterSavesOfBothMachines,
+	testRandomMappedWritersMerge,
 }
 
 func (a actor) getPath() string { return filepath.Join(a.directory, fileName) }

@@ -24,6 +24,16 @@ var parallelWriterCases = []func(fixture){
 	testManySyncingRanksFillOneFile,
 	testFillsWithManyExtentsMerge,
 	testPartialUpdateNeverUndoesAnotherMachine,
+	testDisjointUpdatesMergeAcrossMachines,
+	testManySyncingRanksOverwriteOneFile,
+	testUpdatesWithManyExtentsMerge,
+	testOverwrittenSaveOfAWriterPreventsItsMerge,
+	testHeaderUpdateKeepsRepeatedFills,
+	testFillOfAWholeHoleIsNoRewrite,
+	testFailedSaveIsInHistory,
+	testFailedSaveWithManyExtentsIsInHistory,
+	testRandomWritersLoseNoSave,
+	testRandomDisjointWritersMerge,
 	testUpdateThatChangesNoByteUndoesNothing,
 	testLaterWriteOfTheOldBytesFails,
 	testSyncOfAnUnchangedHeaderMixesNoVersions,
@@ -101,20 +111,26 @@ func testFillsWithManyExtentsMerge(f fixture) {
 	f.fillStrides(3, namespacepb.MaxCommitExtents+10, func(descriptor) {})
 }
 
+// These change the file "0000".
+func patchStart(d descriptor)  { d.writeAt(1, "p") }
+func patchEnd(d descriptor)    { d.writeAt(3, "q") }
+func fillEnd(d descriptor)     { d.writeAt(4, "ff") }
+func shortenFile(d descriptor) { d.truncateTo(3) }
+func extendFile(d descriptor)  { d.truncateTo(5) }
+func appendText(d descriptor)  { d.writeText("z") }
+
 func testPartialUpdateNeverUndoesAnotherMachine(f fixture) {
-	patch := func(d descriptor) { d.writeAt(1, "p") }
-	fill := func(d descriptor) { d.writeAt(4, "ff") }
-	shorten := func(d descriptor) { d.truncateTo(3) }
-	appendText := func(d descriptor) { d.writeText("z") }
 	for _, test := range []struct {
 		stale, confirmed func(descriptor)
 		confirmedFlags   int
 	}{
-		{patch, func(d descriptor) { d.writeAt(3, "q") }, 0},
-		{patch, patch, 0}, {patch, fill, 0}, {patch, shorten, 0}, {patch, appendText, os.O_APPEND},
-		{fill, patch, 0}, {fill, fill, 0}, {fill, shorten, 0}, {fill, appendText, os.O_APPEND},
-		{shorten, patch, 0}, {shorten, fill, 0}, {shorten, appendText, os.O_APPEND},
-		{patch, appendText, os.O_TRUNC}, {fill, appendText, os.O_TRUNC}, {fill, func(descriptor) {}, os.O_TRUNC},
+		{patchStart, patchStart, 0}, {patchEnd, shortenFile, 0}, {shortenFile, patchEnd, 0},
+		{fillEnd, fillEnd, 0}, {fillEnd, shortenFile, 0}, {fillEnd, appendText, os.O_APPEND},
+		{shortenFile, fillEnd, 0}, {shortenFile, appendText, os.O_APPEND},
+		{shortenFile, extendFile, 0}, {extendFile, shortenFile, 0},
+		{patchStart, appendText, os.O_TRUNC}, {fillEnd, appendText, os.O_TRUNC},
+		{fillEnd, func(descriptor) {}, os.O_TRUNC},
+		{patchStart, func(d descriptor) { d.writeText("z00z") }, os.O_TRUNC},
 	} {
 		f.a.saveFile("0000")
 		stale := f.a.openFile(os.O_RDWR)
@@ -164,7 +180,7 @@ func testSyncOfAnUnchangedHeaderMixesNoVersions(f fixture) {
 func testOverwriterIsNeverRefused(f fixture) {
 	f.a.saveFile("0")
 	overwriter := f.a.openFile(os.O_WRONLY).writeAt(0, "aa")
-	f.b.openFile(os.O_WRONLY).writeAt(2, "bb").closeFile()
+	f.b.openFile(os.O_WRONLY).writeAt(1, "bbb").closeFile()
 	overwriter.syncFile()
 	require.Equal(f, "aa", f.b.loadFile())
 	overwriter.writeAt(3, "a").syncFile().writeAt(4, "a")
@@ -243,7 +259,7 @@ type cellWriter struct {
 	// offsets has the writes so far, of which the first savedCount are saved.
 	offsets    []int
 	savedCount int
-	// baseSize is the size of the version that the writer edits. wasNonempty describes the first such version.
+	// baseSize is the size of the version that the writer edits. wasNonempty is set if the first had data.
 	baseSize                             int
 	wasNonempty, hasTruncated, hasFailed bool
 }
@@ -257,14 +273,14 @@ func (f fixture) planCellWriter(cell rewriteCell, index int, machine actor) (ste
 	}
 	steps = append(steps, func() { w.opened = machine.openFile(flags) })
 	recordBase := sync.OnceFunc(func() {
-		w.baseSize = len(f.loadSavedFile())
-		w.wasNonempty = w.baseSize > 0
+		base := f.loadSavedFile()
+		w.baseSize, w.wasNonempty = len(base), strings.Trim(base, "\x00") != ""
 	})
 	if style.truncation == "ftruncate" {
 		steps = append(steps, func() {
 			recordBase()
 			w.opened.truncateTo(0)
-			w.hasTruncated = w.wasNonempty
+			w.hasTruncated = w.baseSize > 0
 		})
 	}
 	chunkIndexes := []int{0, 1, 2, 3}

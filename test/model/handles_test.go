@@ -37,10 +37,10 @@ type handle struct {
 	isDirty     bool
 	edits       edits
 	unsaved     unsavedChanges
-	// isRewriter is set by O_TRUNC, by the truncation of a nonempty file to 0, and by a saved complete overwrite.
-	// wasNonempty describes the first base. savedRanges are the changed ranges of earlier saves.
-	isRewriter, wasNonempty bool
-	savedRanges             []edit
+	// isTruncator is set by O_TRUNC and by the truncation of a nonempty file to 0, and isRewriter also by a saved
+	// complete overwrite. wasNonempty is set if the first base had data. savedRanges are the ranges of earlier saves.
+	isTruncator, isRewriter, wasNonempty bool
+	savedRanges                          []edit
 }
 
 func (h *handle) isAppending() bool { return h.flags&os.O_APPEND != 0 }
@@ -48,7 +48,7 @@ func (h *handle) isAppending() bool { return h.flags&os.O_APPEND != 0 }
 func (h *handle) beginAccess() {
 	if h.isFollowing {
 		h.moveToNewestVersion()
-		h.isFollowing, h.wasNonempty = false, len(h.contents) > 0
+		h.isFollowing, h.wasNonempty = false, hasData(h.contents)
 	}
 }
 
@@ -57,26 +57,32 @@ func (r *modelRun) saveContents(h *handle) errnos {
 	switch file := h.node; {
 	case h.isAppending() && len(h.contents) > 0:
 		appended := edit{len(file.contents), len(file.contents) + len(h.contents), len(r.steps)}
-		file.saves = append(file.saves,
-			save{edits: edits{writes: []edit{appended}}, owner: h.owner, isAppend: true, isFill: true})
-		file.contents, h.contents = slices.Concat(file.contents, h.contents), nil
+		file.addSave(save{edits: edits{writes: []edit{appended}}, owner: h.owner, isAppend: true, isFill: true},
+			slices.Concat(file.contents, h.contents))
+		h.contents = nil
 	case h.isDirty:
 		saved := save{edits: h.edits, owner: h.owner, isFill: h.isFill(), isOnlyExtension: h.isOnlyExtension()}
 		changed, missedCount := h.listChangedRanges(), len(file.saves)-h.unsaved.saveCount
 		hasOverwrittenFile := h.hasOverwrittenFile()
 		switch {
 		case missedCount == 0:
+			saved.keepsNoByte = h.unsaved.keptSize == 0
 		case h.mergeMissedSaves():
 			hasOverwrittenFile = hasOverwrittenFile && h.getWrittenPrefixSize() >= len(file.contents)
 			r.mergeCount++
 		case h.mergeFill():
 			r.fillMergeCount++
+		case (hasOverwrittenFile || h.isRewriter) && !h.isTruncator && h.mergeByComparison(&saved):
+			r.comparedMergeCount++
 		case h.mayReplaceNewest():
 			saved.undoneCount, saved.isFill, saved.isOnlyExtension = missedCount, false, false
+			saved.keepsNoByte = h.unsaved.keptSize == 0
 		case h.isRedundant():
 			h.savedRanges, h.unsaved.writes, h.isDirty = append(h.savedRanges, changed...), nil, false
 			h.unsaved.hasTruncation, h.unsaved.truncatedSize = false, 0
 			return nil
+		case h.mergeByComparison(&saved):
+			r.comparedMergeCount++
 		default:
 			r.conflictCount++
 			return errnos{syscall.EIO}
@@ -85,7 +91,7 @@ func (r *modelRun) saveContents(h *handle) errnos {
 		if h.isRewriter = h.isRewriter || hasOverwrittenFile; h.wasNonempty {
 			h.savedRanges = append(h.savedRanges, changed...)
 		}
-		file.contents, file.saves = h.contents, append(file.saves, saved)
+		file.addSave(saved, h.contents)
 		h.moveToNewestVersion()
 	}
 	h.isDirty = false
@@ -122,7 +128,7 @@ func (r *modelRun) openPath(path string, flags int, permissions os.FileMode) {
 	case h.flags == os.O_RDONLY:
 		h.contents = h.node.contents
 	case h.flags&os.O_TRUNC != 0:
-		h.isRewriter = true
+		h.isRewriter, h.isTruncator = true, true
 		if h.moveToNewestVersion(); !isCreated {
 			h.truncateContents(0, len(r.steps))
 		}

@@ -29,6 +29,18 @@ type save struct {
 	isFill, isOnlyExtension bool
 	// undoneCount is the number of directly preceding saves that this one has replaced.
 	undoneCount int
+	// lastRewrite is the number, from 1, of the latest save with keepsNoByte from which this one derives.
+	keepsNoByte bool
+	lastRewrite int
+}
+
+func (n *node) addSave(saved save, contents []byte) {
+	saved.lastRewrite = len(n.saves) + 1
+	parentCount := len(n.saves) - saved.undoneCount
+	if !saved.keepsNoByte && len(contents) > 0 && (saved.undoneCount > 0 || len(n.contents) > 0) {
+		saved.lastRewrite = n.saves[parentCount-1].lastRewrite
+	}
+	n.contents, n.saves = contents, append(n.saves, saved)
 }
 
 // unsavedChanges relates a working copy to the version on which it is based.
@@ -78,7 +90,8 @@ func (h *handle) truncateContents(size, sequence int) {
 	}
 	if size <= len(h.contents) {
 		h.unsaved.truncatedSize = size
-		h.isRewriter = h.isRewriter || size == 0 && len(h.contents) > 0
+		h.isTruncator = h.isTruncator || size == 0 && len(h.contents) > 0
+		h.isRewriter = h.isRewriter || h.isTruncator
 	}
 	for index, saved := range h.savedRanges {
 		h.savedRanges[index].end = min(saved.end, size)

@@ -91,8 +91,9 @@ type modelRun struct {
 	steps                 []string
 	crossShardRenameCount int
 	mergeCount            int
-	// fillMergeCount counts the saves that the shard has merged, and conflictCount those that it has refused.
-	fillMergeCount, conflictCount int
+	// fillMergeCount counts the saves that the shard has merged, comparedMergeCount those that a client has merged
+	// with another client's, and conflictCount those that have failed.
+	fillMergeCount, comparedMergeCount, conflictCount int
 }
 
 func newRun(t *testing.T, cluster *testcluster.Cluster, seed uint64) *modelRun {

@@ -198,10 +198,10 @@ func (r *modelRun) truncatePath() {
 	r.recordStep("truncate %q to %d", path, size)
 	file, expected := r.tree.resolveFile(path)
 	if r.checkResult(r.client.Truncate(r.ctx, path, int64(size)), expected) {
-		file.contents, file.saves = resizeBytes(file.contents, size), append(file.saves, save{
+		file.addSave(save{
 			edits: edits{truncations: []edit{{start: size, sequence: len(r.steps)}}}, owner: r.client,
 			isFill: size >= len(file.contents),
-		})
+		}, resizeBytes(file.contents, size))
 	}
 }
 

@@ -64,8 +64,10 @@ func (h *handle) isOnlyExtension() bool {
 }
 
 // isRedundant reports whether the unsaved changes only repeat the base, and precede the only missed save.
+// History does not show that if the missed save has only extended the base.
 func (h *handle) isRedundant() bool {
-	return h.unsaved.keptSize == h.unsaved.baseSize && slices.Equal(h.contents, h.unsaved.base) &&
+	return !bytes.HasPrefix(h.node.contents, h.unsaved.base) && h.unsaved.keptSize == h.unsaved.baseSize &&
+		slices.Equal(h.contents, h.unsaved.base) &&
 		h.unsaved.saveCountAtLastEdit < len(h.node.saves) && len(h.node.saves) == h.unsaved.saveCount+1
 }
 
@@ -101,11 +103,52 @@ func (h *handle) mergeFill() bool {
 
 // mayReplaceNewest reports whether a save that does not merge succeeds.
 func (h *handle) mayReplaceNewest() bool {
-	newest, baseSize, prefixSize := h.node.contents, h.unsaved.baseSize, h.getWrittenPrefixSize()
-	if !h.hasMissedOtherClient() || h.isRewriter || prefixSize >= max(len(newest), 1) {
+	return !h.hasMissedOtherClient() || h.isRewriter || h.hasOverwrittenFile() ||
+		h.getWrittenPrefixSize() >= max(len(h.node.contents), 1)
+}
+
+// conflictsWithNewest reports whether the missed saves have rewritten the file, or changed a byte or size that h has.
+func (h *handle) conflictsWithNewest() bool {
+	newest, base, size := h.node.contents, h.unsaved.base, len(h.contents)
+	isTruncated := h.unsaved.keptSize < len(base)
+	setsSize := isTruncated || size > 0 && size == h.unsaved.truncatedSize
+	isShortened := len(newest) < min(len(base), size)
+	if hasData(base) && h.node.saves[len(h.node.saves)-1].lastRewrite > h.unsaved.saveCount ||
+		setsSize && len(newest) > max(len(base), size) || isShortened && (setsSize || size > len(base)) {
 		return true
 	}
-	return h.hasOverwrittenFile() || prefixSize > 0 && baseSize > 0 && !h.hasMissedOnlyFills()
+	paddedSize := max(len(newest), len(base), size)
+	paddedBase, paddedNewest := resizeBytes(base, paddedSize), resizeBytes(newest, paddedSize)
+	isChanged := func(start, end int) bool { return !bytes.Equal(paddedBase[start:end], paddedNewest[start:end]) }
+	return isTruncated && isChanged(min(h.unsaved.keptSize, len(newest)), len(newest)) ||
+		slices.ContainsFunc(h.edits.writes, func(written edit) bool {
+			end := min(written.end, size)
+			return written.start < end && (isChanged(written.start, end) || isShortened && end > len(newest))
+		})
+}
+
+// mergeByComparison applies the unsaved changes to the newest version unless they conflict, and then completes saved.
+func (h *handle) mergeByComparison(saved *save) bool {
+	if h.conflictsWithNewest() {
+		return false
+	}
+	newest, size, keptSize := h.node.contents, len(h.contents), len(h.node.contents)
+	switch {
+	case h.unsaved.keptSize < h.unsaved.baseSize:
+		keptSize = min(keptSize, h.unsaved.keptSize)
+	case size == h.unsaved.baseSize:
+		size = len(newest)
+	default:
+		size = max(size, len(newest))
+	}
+	merged := resizeBytes(newest[:keptSize], size)
+	saved.isFill = keptSize == len(newest)
+	for _, changed := range h.listChangedRanges() {
+		saved.isFill = saved.isFill && !hasData(sliceBytes(newest, changed.start, changed.end-changed.start))
+		copy(merged[changed.start:], h.contents[changed.start:changed.end])
+	}
+	h.contents = merged
+	return true
 }
 
 // Small writes at scattered offsets of a file that is often replaced make merges between clients common.
@@ -136,7 +179,9 @@ func TestParallelWritersMatchModel(t *testing.T) {
 				r.closeHandle()
 			}
 			r.checkTree(r.rootPath, r.root)
-			t.Logf("fillMergeCount %d, conflictCount %d", r.fillMergeCount, r.conflictCount)
+			t.Logf("fillMergeCount %d, comparedMergeCount %d, conflictCount %d",
+				r.fillMergeCount, r.comparedMergeCount, r.conflictCount)
+			require.Positive(t, r.comparedMergeCount)
 			require.Positive(t, r.fillMergeCount)
 			require.Positive(t, r.conflictCount)
 		})

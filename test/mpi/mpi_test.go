@@ -96,37 +96,28 @@ func TestRanksWriteANewFile(t *testing.T) {
 
 func TestRanksWriteAnExistingFile(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{MountCount: 2})
-	requireRightFileOrError := func(oldSize int) func(job) {
+	requireRightFile := func(oldSize int) func(job) {
 		return func(j job) {
 			j.saveOldFile(oldSize)
-			if err := j.writeFile(); err != nil {
-				require.Regexp(j, "Input/output error|MPI.Exception", err.Error())
-			} else {
-				require.NoError(j, j.checkFile())
-			}
+			require.NoError(j, j.writeFile())
+			require.NoError(j, j.checkFile())
 		}
 	}
 	for _, oldSize := range []int{outputBytes / 3, outputBytes / 2, outputBytes, 2 * outputBytes} {
-		runJobTest(t, cluster, components[0], "copy", requireRightFileOrError(oldSize))
+		runJobTest(t, cluster, components[0], "copy", requireRightFile(oldSize))
 	}
 	for _, component := range components {
-		runJobTest(t, cluster, component, "raw+sync", requireRightFileOrError(outputBytes))
-	}
-	runJobTest(t, cluster, components[0], "copy+truncate", func(j job) {
-		j.saveOldFile(outputBytes)
-		require.NoError(j, j.writeFile())
-		require.NoError(j, j.checkFile())
-	})
-	expectLostWrites := func(oldSize int) func(job) {
-		return func(j job) {
-			j.saveOldFile(oldSize)
-			knownbug.ExpectFailure(j.T, "mpi-existing-file", j.writeFile() == nil && j.checkFile() != nil,
-				"the job succeeds, but the file lacks the writes of one mount")
+		for _, workload := range []string{"raw", "raw+sync", "raw+collective"} {
+			runJobTest(t, cluster, component, workload, requireRightFile(outputBytes))
 		}
 	}
-	for _, workload := range []string{"raw", "hdf5"} {
-		runJobTest(t, cluster, components[0], workload, expectLostWrites(outputBytes))
-	}
-	// The chunk of rank 0 covers all of the old file, so that rank is a rewriter.
-	runJobTest(t, cluster, components[0], "copy+reverse", expectLostWrites(1000))
+	runJobTest(t, cluster, components[0], "copy+truncate", requireRightFile(outputBytes))
+	// The chunk of rank 0 covers all of the old file.
+	runJobTest(t, cluster, components[0], "copy+reverse", requireRightFile(1000))
+	// HDF5 truncates the file to 0 through each rank's descriptor.
+	runJobTest(t, cluster, components[0], "hdf5", func(j job) {
+		j.saveOldFile(outputBytes)
+		knownbug.ExpectFailure(j.T, "mpi-existing-file", j.writeFile() == nil && j.checkFile() != nil,
+			"the job succeeds, but the file lacks the writes of one mount")
+	})
 }

@@ -14,6 +14,7 @@ func TestConfirmedSaves(t *testing.T) {
 		testFsyncSavesAlthoughAnotherHolderIsKilled,
 		testSaveOfKilledMappingKeepsNewerVersion,
 		testMappingWithoutDescriptorReplacesEarlierSave,
+		testMappingWithoutDescriptorKeepsALongerSave,
 		testHandOffAfterAnotherSaveKeepsWrittenBytes,
 		testSynchronousDescriptorSavesEveryChange,
 		testReaderSyncPublishesNoBackwardRewrite,
@@ -75,10 +76,21 @@ func testSaveOfKilledMappingKeepsNewerVersion(t *testing.T, f fixture) {
 func testMappingWithoutDescriptorReplacesEarlierSave(t *testing.T, f fixture) {
 	job := startSteppedProgram(t, f.a, mapWithoutDescriptor)
 	job.requireLine("stored")
-	saveFile(t, f.b+"/file", "earlier")
+	saveFile(t, f.b+"/file", "before")
 	job.resumeProgram()
 	job.waitForExit()
 	waitUntil(t, "the mapping is saved", func() bool { return loadFile(t, f.b+"/file") == "mapped" })
+}
+
+// The mapping has only filled a hole, and does not cover the other version.
+func testMappingWithoutDescriptorKeepsALongerSave(t *testing.T, f fixture) {
+	job := startSteppedProgram(t, f.a, mapWithoutDescriptor)
+	job.requireLine("stored")
+	saveFile(t, f.b+"/file", "earlier")
+	job.resumeProgram()
+	job.waitForExit()
+	require.Equal(t, "mapped", loadUnpublishedRevision(t, f))
+	require.Equal(t, "earlier", loadFile(t, f.b+"/file"))
 }
 
 func testHandOffAfterAnotherSaveKeepsWrittenBytes(t *testing.T, f fixture) {

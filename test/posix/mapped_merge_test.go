@@ -51,11 +51,12 @@ func storeAndWriteInOnePage(t *testing.T, path string, size int) []*os.File {
 }
 
 func testStoreConflictsWithAWriteToItsPage(t *testing.T, f fixture) {
-	for firstIndex, expected := range []string{"A..", "..B"} {
+	// The write changes only its own byte, but the store counts as a write of all of the page.
+	for firstIndex, expected := range []string{"A.B", "..B"} {
 		a, b := f.getPaths(strconv.Itoa(firstIndex))
 		files := storeAndWriteInOnePage(t, a, 2*os.Getpagesize())
 		require.NoError(t, files[firstIndex].Sync())
-		require.ErrorIs(t, files[1-firstIndex].Sync(), unix.EIO)
+		require.ErrorIs(t, files[1-firstIndex].Sync(), []error{nil, unix.EIO}[firstIndex])
 		require.Equal(t, expected, loadFile(t, b)[:3])
 	}
 }

@@ -70,35 +70,35 @@ func TestWritersAcrossARestartOfTheirMount(t *testing.T) {
 	}
 	first, sole := startWriter("/parts", "AAAA"), startWriter("/sole", "AAAA")
 	early, rewriter := startWriter("/early", "AAAA"), startWriter("/whole", "AAAAAAAA")
-	simultaneous := startWriter("/simultaneous", "CCCC")
+	simultaneous, overlapping := startWriter("/simultaneous", "CCCC"), startWriter("/overlap", "AAAAA")
 	startSuccessor(t, f, unix.SIGTERM)
 	openSecondWriter := func(name, content string) *os.File {
 		second := openFile(t, f.a+name, os.O_WRONLY)
 		writeStringAt(t, second, content, 4)
 		return second
 	}
-	for _, name := range []string{"/parts", "/whole"} {
+	for _, name := range []string{"/parts", "/whole", "/overlap"} {
 		require.NoError(t, openSecondWriter(name, "BBBB").Close())
 	}
-	require.Equal(t, "Input/output error", runJobStep(first))
+	require.Equal(t, "Input/output error", runJobStep(overlapping))
+	require.Equal(t, "None", runJobStep(first))
 	require.Equal(t, "None", runJobStep(sole))
 	require.Equal(t, "None", runJobStep(rewriter))
-	for name, expected := range map[string]string{"/parts": "....BBBB", "/sole": "AAAA....", "/whole": "AAAAAAAA"} {
+	for name, expected := range map[string]string{
+		"/parts": "AAAABBBB", "/overlap": "....BBBB", "/sole": "AAAA....", "/whole": "AAAAAAAA",
+	} {
 		require.Equal(t, expected, loadFile(t, f.b+name))
 	}
 
 	late := openSecondWriter("/early", "BBBB")
 	require.Equal(t, "None", runJobStep(early))
-	require.ErrorIs(t, late.Close(), unix.EIO)
-	require.Equal(t, "AAAA....", loadFile(t, f.b+"/early"))
+	require.NoError(t, late.Close())
+	require.Equal(t, "AAAABBBB", loadFile(t, f.b+"/early"))
 
 	other := openSecondWriter("/simultaneous", "DDDD")
 	time.AfterFunc(blockedCallDuration, f.pauseStorageNodes(t))
 	simultaneous.resumeProgram()
-	if err := other.Close(); err == nil {
-		simultaneous.requireLine("Input/output error")
-	} else {
-		require.ErrorIs(t, err, unix.EIO)
-		simultaneous.requireLine("None")
-	}
+	require.NoError(t, other.Close())
+	simultaneous.requireLine("None")
+	require.Equal(t, "CCCCDDDD", loadFile(t, f.b+"/simultaneous"))
 }

@@ -1,11 +1,12 @@
 package filedata
 
 import (
-	"bytes"
 	"context"
-
-	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"errors"
 )
+
+// errRedundantChanges ends a save that dropRedundantChanges has made unnecessary.
+var errRedundantChanges = errors.New("the changes only repeat the base version")
 
 // dropRedundantChanges follows an ErrUndoesSave of plan. If the writer has only repeated the bytes of its base, before
 // the newest version was saved, it makes the working copy clean and reports true. The copy stays on its base, so that
@@ -30,17 +31,9 @@ func (w *Writer) repeatsBase(ctx context.Context, extents []extent) bool {
 		return false
 	}
 	defer base.Close()
-	expected, actual := bufpool.Get(chunkSize), bufpool.Get(chunkSize)
-	defer bufpool.Put(expected)
-	defer bufpool.Put(actual)
 	for _, next := range extents {
-		for offset := next.offset; offset < next.end(); offset += chunkSize {
-			length := min(chunkSize, next.end()-offset)
-			_, baseErr := w.store.readRange(ctx, base, expected[:length], offset)
-			_, err := w.store.readRange(ctx, w, actual[:length], offset)
-			if baseErr != nil || err != nil || !bytes.Equal(expected[:length], actual[:length]) {
-				return false
-			}
+		if isEqual, err := w.store.compareBytes(ctx, base, w, Range{next.offset, next.end()}); err != nil || !isEqual {
+			return false
 		}
 	}
 	return true

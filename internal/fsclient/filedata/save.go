@@ -49,6 +49,8 @@ type SaveOptions struct {
 	IsPresizing bool
 	// PrecedesNewest, if not nil, reports whether all changes were made before the newest version was saved.
 	PrecedesNewest func(context.Context) bool
+	// Merge, if not nil, lets a save merge with any missed versions that have changed only other bytes.
+	Merge *MergeOptions
 	// UnsavedTailBytes is the number of final bytes of an append that stay unsaved.
 	UnsavedTailBytes int64
 	// Deadline may be nil.
@@ -103,8 +105,8 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 		// An abandoned commit has an unknown outcome, which would fail the writer.
 		ctx = context.WithoutCancel(ctx)
 	}
-	state, err := plan.run(ctx)
-	if errors.Is(err, ErrUndoesSave) && w.dropRedundantChanges(ctx, plan) {
+	state, err := w.commitOrMerge(ctx, plan)
+	if errors.Is(err, errRedundantChanges) {
 		pin.Release()
 		return nil, nil
 	}
@@ -157,11 +159,17 @@ func (w *Writer) StartUploads() {
 
 // flushBuffers returns when every block of the overlay is stored.
 func (w *Writer) flushBuffers(ctx context.Context) error {
-	w.StartUploads()
-	if _, err := w.uploadingBytes.WaitUntil(ctx, func(count int64) bool { return count == 0 }); err != nil {
+	if err := w.waitForUploads(ctx); err != nil {
 		return err
 	}
 	return w.getError()
+}
+
+// waitForUploads returns when every block of the overlay is stored or has failed.
+func (w *Writer) waitForUploads(ctx context.Context) error {
+	w.StartUploads()
+	_, err := w.uploadingBytes.WaitUntil(ctx, func(count int64) bool { return count == 0 })
+	return err
 }
 
 // commitPlan is a flushed working copy in the form that commits need.
@@ -170,7 +178,9 @@ type commitPlan struct {
 	// isHistoryOnly is set by SaveToHistory.
 	isHistoryOnly bool
 
+	// base protects the blocks of extents. They apply to parent, which is base unless the plan is a merge.
 	base     *openVersion
+	parent   Version
 	options  SaveOptions
 	save     *namespacepb.Save
 	isAppend bool
@@ -204,6 +214,7 @@ func (w *Writer) planCommit(options SaveOptions) *commitPlan {
 	return &commitPlan{
 		reservationID: w.reservation.id,
 		base:          w.content.base,
+		parent:        w.version,
 		options:       options,
 		save:          w.describeSaveLocked(options),
 		isAppend:      !w.changes.hasPositionalChange,
@@ -223,7 +234,7 @@ func (p *commitPlan) run(ctx context.Context) (*namespacepb.InodeState, error) {
 		return state, err
 	}
 	for {
-		p.parentID, p.discardedID, p.isMerged = p.base.ID, 0, false
+		p.parentID, p.discardedID, p.isMerged = p.parent.ID, 0, false
 		state, err := p.commitReplacement(ctx)
 		if errors.Is(err, syscall.EBUSY) {
 			return nil, ErrUndoesSave
@@ -255,12 +266,12 @@ func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeS
 		Mode: namespacepb.CommitMode_COMMIT_MODE_REPLACE, Size: uint64(p.size), PreservesBase: p.preservesBase,
 	}
 	// A file that was truncated to 0 does not depend on its base at all.
-	if p.keepSize > 0 || p.base.Size == 0 {
-		commit.BaseVersion = p.base.ID
+	if p.keepSize > 0 || p.parent.Size == 0 && !p.isHistoryOnly {
+		commit.BaseVersion = p.parent.ID
 	} else {
 		commit.PreservesBase = false
 	}
-	if p.keepSize < p.base.Size {
+	if p.keepSize < p.parent.Size {
 		commit.KeepSize = new(uint64(p.keepSize))
 	}
 	commit.IsLockedRange = p.options.LockedRanges != nil
@@ -292,7 +303,7 @@ func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeS
 // getMinMergedSize returns the size if the writer has changed it, and otherwise the end of its changes.
 func (p *commitPlan) getMinMergedSize() uint64 {
 	switch {
-	case p.size != p.base.Size || p.keepSize < p.base.Size:
+	case p.size != p.parent.Size || p.keepSize < p.parent.Size:
 		return uint64(p.size)
 	case len(p.extents) == 0:
 		return 0
@@ -369,7 +380,7 @@ func (p *commitPlan) sendCommit(
 	store := p.base.store
 	commit.Inode, commit.HoldId = uint64(p.base.Inode), p.base.protection.holdID
 	commit.ReservationId = p.reservationID
-	if !p.isAppend {
+	if !p.isAppend && !p.isHistoryOnly {
 		commit.Save = p.save
 	}
 	if p.isHistoryOnly && !commit.Draft {
@@ -388,7 +399,7 @@ func (p *commitPlan) sendCommit(
 			p.recordResponse(commit, response)
 		}
 		if !fserr.Is(err, fserr.Fenced) || restampCount == maxRestampCount {
-			return response.GetState(), describeLostVersion(err, p.base.Version)
+			return response.GetState(), describeLostVersion(err, p.parent)
 		}
 		pin, err := store.stampBlocks(ctx, listSources(extents), false)
 		if err != nil {

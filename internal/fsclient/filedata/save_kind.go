@@ -12,27 +12,32 @@ import (
 
 // ErrUndoesSave is the permanent failure of a partial update that conflicts with another client's save.
 var ErrUndoesSave = fmt.Errorf("the changes would undo a save of another mount or client; parallel writers must "+
-	"fill disjoint ranges of a new file, so remove the file first, or lock the ranges with fcntl: %w", syscall.EIO)
+	"write disjoint ranges and not truncate the file to 0, or lock the ranges with fcntl: %w", syscall.EIO)
 
 // maxSavedRanges bounds writeHistory.savedRanges. A writer that exceeds it may be taken for a partial updater.
 const maxSavedRanges = 1024
 
 // writeHistory describes the changes of a writer since its open, or since it moved to another writer's version.
 type writeHistory struct {
-	// isRewriter is set by O_TRUNC, by the truncation of a nonempty file to 0, and by the save of a complete overwrite.
+	// isRewriter is set with isTruncator, and by the save of a complete overwrite.
 	isRewriter bool
-	// wasNonempty is set if the file had bytes at first. Only then savedRanges has the lowest ranges that were saved.
+	// isTruncator is set by O_TRUNC, and by the truncation of a nonempty file to 0.
+	isTruncator bool
+	// wasNonempty is set if the file had data, and not only a hole, at first. Only then savedRanges has the lowest
+	// ranges that were saved.
 	wasNonempty bool
 	savedRanges RangeSet
 }
 
-func newWriteHistory(base Version) writeHistory { return writeHistory{wasNonempty: base.Size > 0} }
+func newWriteHistory(base Version) writeHistory {
+	return writeHistory{wasNonempty: base.allocatedBytes > 0}
+}
 
 // MarkRewriter records an O_TRUNC, which makes a rewriter even if the file is empty.
 func (w *Writer) MarkRewriter() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.history.isRewriter = true
+	w.history.isRewriter, w.history.isTruncator = true, true
 }
 
 // listWrittenRangesLocked returns the unsaved writes and history.savedRanges.

@@ -3,29 +3,49 @@ package filedata
 import (
 	"cmp"
 	"context"
+	"errors"
+	"syscall"
 	"time"
 )
 
-// SaveToHistory stores the working copy as a version that only history has. The changes remain unsaved.
-func (w *Writer) SaveToHistory(ctx context.Context) error {
+// SaveToHistory stores the unsaved changes, even of a failed writer, as a version that only history has, and reports
+// whether it has added one. The changes remain unsaved. If the base was reclaimed, that version has holes in its place.
+func (w *Writer) SaveToHistory(ctx context.Context) (isAdded bool, _ error) {
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
-	saveTime := time.Now()
-	if err := w.flushBuffers(ctx); err != nil {
-		return err
+	if !w.changes.isDirty || w.changes.isInHistory {
+		return false, nil
+	}
+	ctx, saveTime := w.recordUser(ctx), time.Now()
+	if err := w.waitForUploads(ctx); err != nil {
+		return false, err
+	}
+	plan := w.planCommit(SaveOptions{})
+	for _, source := range listSources(plan.extents) {
+		if source.err != nil {
+			return false, source.err
+		}
 	}
 	check, err := w.confirmEarlyUploads(ctx, saveTime)
 	if err == nil {
 		_, err = check()
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
-		return err
+		return false, err
 	}
 	defer w.store.session.pinLatestEpoch().Release() // It covers any intermediate draft.
-	plan := w.planCommit(SaveOptions{})
 	plan.isHistoryOnly = true
 	_, err = plan.commitReplacement(ctx)
-	return err
+	if errors.Is(err, syscall.ESTALE) && plan.keepSize > 0 {
+		w.store.options.Logger.Warn("an unpublished revision lacks the unchanged bytes, whose version was reclaimed",
+			"inode", plan.parent.Inode, "base_version", plan.parent.ID)
+		plan.keepSize = 0
+		_, err = plan.commitReplacement(ctx)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.changes.isInHistory = err == nil
+	return err == nil, err
 }
 
 // KeepAppends makes the writer a copy of base, and appends the bytes that it had in kept.

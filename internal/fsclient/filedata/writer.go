@@ -68,6 +68,8 @@ type Writer struct {
 type changeSummary struct {
 	isDirty    bool
 	modifyTime int64
+	// isInHistory is set from SaveToHistory until the next change.
+	isInHistory bool
 	// overwritesBase is set if a byte of the base was overwritten or truncated.
 	overwritesBase bool
 	// hasPositionalChange is set by any change but an Append.
@@ -200,7 +202,9 @@ func (w *Writer) Truncate(ctx context.Context, size int64) error {
 	w.recordChangeLocked(size, math.MaxInt64, changePositional)
 	if size <= w.content.size {
 		w.changes.truncatedSize = size
-		w.history.isRewriter = w.history.isRewriter || size == 0 && w.content.size > 0
+		if size == 0 && w.content.size > 0 {
+			w.history.isRewriter, w.history.isTruncator = true, true
+		}
 		w.history.savedRanges.Remove(size, math.MaxInt64)
 	}
 	w.content.overlay.removeRange(size, w.content.size)
@@ -264,7 +268,7 @@ func (w *Writer) recordChangeLocked(offset, end int64, kind changeKind) {
 		w.detachLiveViewLocked()
 	}
 	w.isUsed.Store(true)
-	w.changes.isDirty = true
+	w.changes.isDirty, w.changes.isInHistory = true, false
 	w.changes.modifyTime = w.store.options.Clock.Now()
 	w.changes.overwritesBase = w.changes.overwritesBase || offset < w.version.Size
 	if kind == changePositional && !w.changes.hasPositionalChange {

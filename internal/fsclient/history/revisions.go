@@ -32,7 +32,7 @@ const (
 	RevisionDeleted RevisionStatus = "deleted"
 	// RevisionRenamed is the state that an inode had when a rename took it from the path.
 	RevisionRenamed RevisionStatus = "renamed"
-	// RevisionUnpublished has changes of a killed process that an outage kept from becoming the file's content.
+	// RevisionUnpublished has changes that did not become the file's content, because their save failed or was late.
 	RevisionUnpublished RevisionStatus = "unpublished"
 )
 

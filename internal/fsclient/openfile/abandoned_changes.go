@@ -110,27 +110,21 @@ func (f *File) newAbandonedChangesError() error {
 		"committed; open the file again: %w", f.number, syscall.EIO)
 }
 
-// saveToHistory stores the bytes of w as an unpublished version. It fails only if ctx ends. The caller holds w.mu.
-func (w *workingCopy) saveToHistory(ctx context.Context) error {
+// saveAbandonedToHistory is saveToHistory for abandoned or orphaned changes. The caller holds w.mu.
+func (w *workingCopy) saveAbandonedToHistory(ctx context.Context) error {
 	const message = "the save of a killed process, or of a mapping without a descriptor, came too late to be committed"
-	f := w.file
-	switch err := w.writer.SaveToHistory(ctx); {
-	case err == nil:
-		f.table.logger.Warn(message+"; 'vulcan history' lists it as unpublished", "inode", f.number)
-	case ctx.Err() != nil:
-		return err
-	default:
-		f.table.logger.Error(message+", and cannot be stored in history", "inode", f.number, "error", err)
+	err := w.saveToHistory(ctx, message)
+	if err == nil {
+		w.file.table.discardedSaveCount.Inc()
 	}
-	f.table.discardedSaveCount.Inc()
-	return nil
+	return err
 }
 
 // removeAbandonedAppends leaves w with the appends of the other processes. The caller holds w.mu.
 func (w *workingCopy) removeAbandonedAppends(ctx context.Context) error {
 	f := w.file
 	refresh := func() error { return f.Refresh(ctx) }
-	if err := cmp.Or(w.saveToHistory(ctx), f.retryDuringOutage(ctx, refresh)); err != nil {
+	if err := cmp.Or(w.saveAbandonedToHistory(ctx), f.retryDuringOutage(ctx, refresh)); err != nil {
 		return err
 	}
 	f.mu.Lock()
@@ -171,7 +165,7 @@ func (w *workingCopy) removeAbandonedAppends(ctx context.Context) error {
 // holds w.mu.
 func (w *workingCopy) discardChanges(ctx context.Context) error {
 	f := w.file
-	if err := w.saveToHistory(ctx); err != nil {
+	if err := w.saveAbandonedToHistory(ctx); err != nil {
 		return err
 	}
 	f.mu.Lock()

@@ -17,15 +17,13 @@ type abandonedSave struct {
 	mutation *metaclient.AbandonedMutationError
 	// changes is ignored for an append.
 	changes *writeSet
-	// baseID is the version on which the changes were made.
-	baseID uint64
 }
 
 // recordFailedSaveLocked records a commit that failed with err, if it may have taken effect. The caller holds saveMu.
-func (f *File) recordFailedSaveLocked(err error, baseID uint64, changes *writeSet) {
+func (f *File) recordFailedSaveLocked(err error, changes *writeSet) {
 	mutation, isAbandoned := errors.AsType[*metaclient.AbandonedMutationError](err)
 	if isAbandoned && mutation.Request.GetCommit() != nil && !mutation.Request.GetCommit().Draft {
-		f.abandonedSave = &abandonedSave{mutation, changes.takeSnapshot(), baseID}
+		f.abandonedSave = &abandonedSave{mutation, changes.takeSnapshot()}
 	}
 }
 
@@ -57,7 +55,7 @@ func (f *File) lockSaves(ctx context.Context) error {
 	case commit.Mode == namespacepb.CommitMode_COMMIT_MODE_APPEND:
 		changes = f.newAppendWriteSet(int64(state.Attributes.Size), int64(commit.Size))
 	case commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE && !result.IsMerged:
-		parentID = abandoned.baseID
+		parentID = commit.Save.GetBaseVersion()
 	}
 	f.observeLocked(state)
 	f.recordLocalSaveLocked(state.Version.GetNumber(), parentID, changes)

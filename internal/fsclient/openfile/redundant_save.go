@@ -16,19 +16,26 @@ func (w *workingCopy) precedesNewestVersion(ctx context.Context) bool {
 	newest, err := w.file.ReadState(ctx)
 	return err == nil && evaluate(w.file, func() bool {
 		// A later chmod, link or rename advances only the ctime.
-		return newest.Version.GetNumber() == w.status.Base.ID+1 && w.status.ModifyTime < newest.Attributes.MtimeNs &&
+		return w.status.ModifyTime < newest.Attributes.MtimeNs &&
 			max(w.status.ModifyTime, w.pending.ctime) < newest.Attributes.CtimeNs
-	}) && w.precedesReplacementOfBase(ctx)
+	}) && w.precedesReplacementOfBase(ctx, newest.Version.GetNumber())
 }
 
 // precedesReplacementOfBase reports whether the history, whose times utimens cannot change, shows that the base of w
-// was still the newest version at its last write.
-func (w *workingCopy) precedesReplacementOfBase(ctx context.Context) bool {
+// was still the newest version at its last write, and that newestID has replaced it.
+func (w *workingCopy) precedesReplacementOfBase(ctx context.Context, newestID uint64) bool {
 	status := w.writer.GetStatus()
 	versions, err := w.file.table.client.Meta.ListVersions(ctx, w.file.number)
-	return err == nil && slices.ContainsFunc(versions, func(retained *namespacepb.RetainedVersion) bool {
+	successorID := status.Base.ID + 1
+	for _, retained := range versions {
+		if retained.Number == successorID && retained.IsUnpublished {
+			successorID++
+		}
+	}
+	isLaterReplacement := func(retained *namespacepb.RetainedVersion) bool {
 		return retained.Number == status.Base.ID && status.ModifyTime < retained.ReplacedNs
-	})
+	}
+	return err == nil && successorID == newestID && slices.ContainsFunc(versions, isLaterReplacement)
 }
 
 // recordRedundantSaveLocked updates the state of w after such a save. The caller holds w.mu.

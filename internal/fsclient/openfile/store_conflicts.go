@@ -11,6 +11,9 @@ import (
 
 const sharedDirectoryAdvice = "mark its directory with 'vulcan shared set DIRECTORY'"
 
+var errStoreConflict = fmt.Errorf("the save would undo another open's save, and one of them has mapped the "+
+	"file; lock the ranges with fcntl, or %s: %w", sharedDirectoryAdvice, syscall.EIO)
+
 // storeSaves has versions that this client has saved, or 0. File.mu guards it.
 type storeSaves struct {
 	// mappedID is the last one from a mapped working copy, and readWriteID the last from any read-write open.
@@ -36,7 +39,8 @@ func (w *workingCopy) recordStoreSaveLocked(previousID uint64) {
 	}
 }
 
-// checkStoreConflictLocked follows the attempt to merge w with the saves that it has missed. The caller holds w.mu.
+// checkStoreConflictLocked returns errStoreConflict if w must not replace the saves that it has missed, and
+// mergeDisjointSaves has not merged. The caller holds w.mu.
 func (w *workingCopy) checkStoreConflictLocked() error {
 	f, base := w.file, w.status.Base
 	if f.storeSaves.mappedID <= base.ID && (!w.isMappedLocked() || f.savedID <= base.ID) {
@@ -48,10 +52,7 @@ func (w *workingCopy) checkStoreConflictLocked() error {
 		base.Size > 0 && w.writeSet.getWrittenRanges().Contains(0, min(base.Size, w.status.Size)) &&
 			(!w.hasStores || f.storeSaves.readWriteID <= base.ID)
 	if !isRewrite {
-		w.failure, w.preview = fmt.Errorf("the save would undo another open's save, and one of them has mapped the "+
-			"file; lock the ranges with fcntl, or %s: %w", sharedDirectoryAdvice, syscall.EIO), nil
-		f.table.logger.Error("changes to a file cannot be saved",
-			"inode", f.number, "name", f.getEntry().name, "error", w.failure)
+		return errStoreConflict
 	}
-	return w.failure
+	return nil
 }

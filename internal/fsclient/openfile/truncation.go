@@ -46,7 +46,7 @@ func (f *File) commitTruncation(
 	if err != nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.recordFailedSaveLocked(err, 0, truncation)
+		f.recordFailedSaveLocked(err, truncation)
 		return 0, truncated, err
 	}
 	recordVersion := func(state metaclient.State, parentID uint64, changes *writeSet) {

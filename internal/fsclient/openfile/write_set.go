@@ -125,6 +125,12 @@ func (p *writeSet) getWrittenRanges() filedata.RangeSet {
 	return p.written
 }
 
+// listAllRanges is filedata.MergeOptions.ListWrittenRanges.
+func (p *writeSet) listAllRanges() (written filedata.RangeSet, isComplete bool) {
+	written = p.getWrittenRanges()
+	return written, !p.isIncomplete
+}
+
 // uniteWriteSets returns a write set that conflicts with whatever a or b does.
 func uniteWriteSets(a, b *writeSet) *writeSet {
 	written := filedata.UniteRanges(a.getWrittenRanges(), b.getWrittenRanges())

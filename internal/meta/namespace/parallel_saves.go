@@ -89,28 +89,32 @@ func (e *execution) checkMissedSaves(inode *shardpb.InodeRecord, commit *namespa
 	// The commit that publishes a draft may still merge with the versions that it has missed.
 	continuesDraft := commit.Draft && edit.base.GetDraftEdits() != nil
 	replacesSave := !edit.appliesTo(newest) && !continuesDraft && save.BaseVersion < e.getLastForeignVersion(newest)
-	if !replacesSave && !hasOverlappingMerge(summary, save) || mayReplaceNewest(newest, save) {
+	if !replacesSave && !e.hasOverlappingMerge(summary, commit) || e.mayReplaceNewest(newest, save) {
 		return nil
 	}
 	return fserr.FromErrno(syscall.EBUSY)
 }
 
-// hasOverlappingMerge reports whether save was merged as a fill, but covers data of other writers.
-func hasOverlappingMerge(summary *shardpb.EditSummary, save *namespacepb.Save) bool {
-	return summary.MustOnlyFill && summary.CoveredDataBytes != save.GetRepackedBytes()
+// hasOverlappingMerge reports whether commit was merged as a fill, but covers data of other writers.
+func (e *execution) hasOverlappingMerge(summary *shardpb.EditSummary, commit *namespacepb.Commit) bool {
+	repackedBytes := commit.Save.GetRepackedBytes()
+	if commit.Draft && e.isAtLeast(version.Format8) { // The later commits of the save may have repacked bytes too.
+		return summary.MustOnlyFill && summary.CoveredDataBytes > repackedBytes
+	}
+	return summary.MustOnlyFill && summary.CoveredDataBytes != repackedBytes
 }
 
 // mayReplaceNewest reports whether save has overwritten all of the file, rather than a part.
-func mayReplaceNewest(newest *shardpb.VersionRecord, save *namespacepb.Save) bool {
+func (e *execution) mayReplaceNewest(newest *shardpb.VersionRecord, save *namespacepb.Save) bool {
 	switch {
 	case save.Kind == namespacepb.SaveKind_SAVE_KIND_OVERWRITE:
 		return true
 	case save.WrittenPrefixSize == 0:
 		return false
 	default:
-		// The file was empty at the open. Beside fills, the overwritten base may be only the header of a parallel job.
+		// The file had no data at the open, so the overwritten base may be only the header of a parallel job.
 		return save.WrittenPrefixSize >= newest.GetSize() ||
-			save.BaseSize > 0 && getFillOrigin(newest) > save.BaseVersion
+			!e.isAtLeast(version.Format8) && save.BaseSize > 0 && getFillOrigin(newest) > save.BaseVersion
 	}
 }
 
@@ -166,7 +170,7 @@ func (e *execution) recordLineage(
 func (e *execution) discardsSave(newest *shardpb.VersionRecord, commit *namespacepb.Commit, edit versionEdit) bool {
 	summary, wholeSize := edit.summary, commit.Size
 	if edit.isMerged {
-		return hasOverlappingMerge(summary, commit.Save) // It has overwritten all of newest.
+		return e.hasOverlappingMerge(summary, commit) // It has overwritten all of newest.
 	}
 	if save := e.getSave(commit); save != nil {
 		return !edit.appliesTo(newest) && save.BaseVersion < newest.GetNumber() && max(newest.Size, save.BaseSize) > 0

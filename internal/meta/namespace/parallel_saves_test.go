@@ -88,7 +88,8 @@ func TestSaveAfterAMissedVersion(t *testing.T) {
 		{"fill of 0.5.0", "fill", "", false},
 		{"distant fill", "longer overwrite", "ooooooo", true},
 		{"distant fill", "complete update", "", false},
-		{"longer rewrite", "complete update", "uuuuuu", true},
+		{"longer rewrite", "complete update", "", false},
+		{"patch", "complete update", "uuuuuu", true},
 		{"fill", "rewriter's fill", "00..ww", true},
 		{"distant fill", "overwrite", "oooooo", true},
 		{"append", "longer overwrite", "ooooooo", true},
@@ -160,6 +161,30 @@ func TestDraftMergesOnlyWithDisjointFills(t *testing.T) {
 			require.ErrorIs(t, f.TryMutate(last), expected, "laterOffset %d", laterOffset)
 		}
 	}
+}
+
+func TestRepackedBytesMaySpanTheCommitsOfASave(t *testing.T) {
+	for lastContent, expected := range map[string]string{"0r": "00r..p", "0rrrr": ""} {
+		f := newFile(t)
+		base := f.saveSparseBase()
+		parent := f.newMount().commit(f.newUpdate(base, 5, "p"))
+		first, last := f.newUpdate(base, 0, "0"), f.newUpdate(base, 1, lastContent)
+		first.Draft, first.Save.RepackedBytes, last.Save.RepackedBytes = true, 2, 2
+		last.BaseVersion, last.ExpectedVersion = f.commit(first).Number, &parent.Number
+		if expected == "" {
+			require.ErrorIs(t, f.TryMutate(last), syscall.EBUSY)
+		} else {
+			f.requireContent(expected, f.commit(last))
+		}
+	}
+}
+
+func TestFormat7LetsACompleteUpdateReplaceALongerVersion(t *testing.T) {
+	c := namespacetest.NewClusterWithFormat(t, 1, 1, version.Format7).NewClient()
+	f := &file{Client: c, inode: c.CreateFile(root, "file"), shard: c.Shards[0]}
+	base := f.saveSparseBase()
+	f.newMount().commit(f.newUpdate(base, 1, "aaaaaaa"))
+	f.requireContent("uuuuuu", f.commit(f.newUpdate(base, 0, "uuuuuu")))
 }
 
 func TestFormat4IgnoresTheDescriptionOfASave(t *testing.T) {

@@ -1,0 +1,176 @@
+package filedata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/backoff"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// The shard merges only fills and locked ranges, which need no comparison of versions. Any other save merges here, if
+// the newest version still has the bytes of its base in all ranges that its writer has changed since the open (F2).
+// That commit is conditional, so it repeats if another save comes first. The working copy changes only on success.
+
+const (
+	// Each failed attempt means that another save has succeeded. Together they wait for about two minutes.
+	maxMergeAttempts             = 256
+	minMergeDelay, maxMergeDelay = time.Millisecond, time.Second
+)
+
+// MergeOptions gives a save what it needs to merge with the versions that it has missed.
+type MergeOptions struct {
+	// ReadNewest returns the newest version of the file.
+	ReadNewest func(context.Context) (Version, error)
+	// ListWrittenRanges returns the ranges that the writer has written since its open, saved or not.
+	ListWrittenRanges func() (written RangeSet, isComplete bool)
+	// Refusal, if not nil, is the error of a save that does not merge, even if the shard would accept it.
+	Refusal error
+}
+
+// commitOrMerge publishes the changes of plan. The caller holds operationMu.
+func (w *Writer) commitOrMerge(ctx context.Context, plan *commitPlan) (*namespacepb.InodeState, error) {
+	merge := plan.options.Merge
+	if merge != nil && merge.Refusal != nil {
+		return w.mergeByComparison(ctx, plan)
+	}
+	// The chunk of one parallel writer can cover all of a short file, so an overwriter wins only if it cannot merge.
+	isOverwriter := plan.save.Kind == namespacepb.SaveKind_SAVE_KIND_OVERWRITE ||
+		w.history.isRewriter && !w.history.isTruncator
+	if merge != nil && isOverwriter && plan.options.ExpectedID == nil && plan.options.LockedRanges == nil {
+		plan.options.ExpectedID = &plan.parent.ID
+		state, err := plan.run(ctx)
+		if plan.options.ExpectedID = nil; isOvertaken(err) {
+			state, err = w.mergeByComparison(ctx, plan)
+		}
+		if !errors.Is(err, ErrUndoesSave) {
+			return state, err
+		}
+	}
+	state, err := plan.run(ctx)
+	switch {
+	case !errors.Is(err, ErrUndoesSave):
+		return state, err
+	case w.dropRedundantChanges(ctx, plan):
+		return nil, errRedundantChanges
+	case merge == nil:
+		return nil, err
+	default:
+		return w.mergeByComparison(ctx, plan)
+	}
+}
+
+// isOvertaken reports whether a conditional commit has failed because of a newer version.
+func isOvertaken(err error) bool {
+	return errors.Is(err, ErrConflict) && !errors.Is(err, ErrDeadlinePassed)
+}
+
+// mergeByComparison applies the changes of plan to the newest version, or fails with MergeOptions.Refusal or
+// ErrUndoesSave. The caller holds operationMu.
+func (w *Writer) mergeByComparison(ctx context.Context, plan *commitPlan) (*namespacepb.InodeState, error) {
+	options := plan.options
+	written, isComplete := options.Merge.ListWrittenRanges()
+	delays := backoff.New(minMergeDelay, maxMergeDelay)
+	for attempt := 0; isComplete && attempt < maxMergeAttempts; attempt++ {
+		newest, err := retryDuringOutage(ctx, w.store, func() (Version, error) { return options.Merge.ReadNewest(ctx) })
+		if err != nil {
+			return nil, err
+		}
+		if limit := cmp.Or(options.ExpectedID, options.KnownID); limit != nil && newest.ID > *limit {
+			return nil, ErrConflict
+		}
+		state, err := w.attemptMerge(ctx, plan, newest, written)
+		if errors.Is(err, ErrUndoesSave) || errors.Is(err, syscall.ESTALE) {
+			break
+		}
+		if !isOvertaken(err) {
+			return state, err
+		}
+		if !ctxtime.Sleep(ctx, rand.N(delays.Next())) {
+			return nil, ctx.Err()
+		}
+	}
+	return nil, cmp.Or(options.Merge.Refusal, ErrUndoesSave)
+}
+
+// attemptMerge commits the changes of plan on top of newest, if that is still the newest version. It fails with
+// ErrUndoesSave if they conflict, and with ESTALE if a version was reclaimed.
+func (w *Writer) attemptMerge(
+	ctx context.Context, plan *commitPlan, newest Version, written RangeSet,
+) (*namespacepb.InodeState, error) {
+	merged := w.planMerge(plan, newest)
+	var unsaved RangeSet
+	for _, next := range merged.extents {
+		unsaved.Add(next.offset, next.end())
+	}
+	changed := UniteRanges(written.Clip(0, plan.size), unsaved)
+	if !plan.canMergeSizes(newest, changed.GetEnd()) ||
+		plan.parent.allocatedBytes > 0 && newest.ID > plan.parent.ID && !newest.HasNoRewriteAfter(plan.parent) {
+		return nil, ErrUndoesSave
+	}
+	changed.Add(merged.keepSize, newest.Size)
+
+	var readers [2]*Reader
+	for index, version := range []Version{plan.parent, newest} {
+		reader, err := w.store.OpenReader(ctx, version)
+		if err != nil {
+			return nil, err
+		}
+		defer reader.Close()
+		readers[index] = reader
+	}
+	for _, next := range changed {
+		if isEqual, err := w.store.compareRange(ctx, readers[0], readers[1], next); err != nil || !isEqual {
+			return nil, cmp.Or(ctx.Err(), ErrUndoesSave) // A lost block must not fail an overwriter.
+		}
+	}
+	state, err := merged.run(ctx)
+	plan.parentID, plan.discardedID = merged.parentID, 0
+	return state, err
+}
+
+// setsSize reports whether the writer has truncated the file to the size of p, rather than only extended it.
+func (p *commitPlan) setsSize() bool { return p.keepSize < p.parent.Size || p.save.HasExactSize }
+
+// canMergeSizes reports whether p, whose writes end at writeEnd, undoes no change of size that leads to newest.
+func (p *commitPlan) canMergeSizes(newest Version, writeEnd int64) bool {
+	switch {
+	case newest.Size > p.parent.Size:
+		return !p.setsSize() || newest.Size <= p.size
+	case newest.Size == p.parent.Size:
+		return true
+	case p.setsSize() || p.size > p.parent.Size:
+		return p.size <= newest.Size
+	default:
+		return writeEnd <= newest.Size
+	}
+}
+
+// planMerge returns the conditional commit of the changes of plan on top of newest.
+func (w *Writer) planMerge(plan *commitPlan, newest Version) *commitPlan {
+	merged := *plan
+	merged.parent, merged.keepSize, merged.preservesBase, merged.extents = newest, newest.Size, false, nil
+	merged.options.ExpectedID, merged.options.KnownID = &newest.ID, nil
+	merged.save = &namespacepb.Save{BaseVersion: newest.ID, BaseSize: uint64(newest.Size)}
+	switch {
+	case plan.keepSize < plan.parent.Size:
+		merged.keepSize = min(plan.keepSize, newest.Size)
+	case plan.size == plan.parent.Size:
+		merged.size = newest.Size
+	default:
+		merged.size = max(plan.size, newest.Size)
+	}
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	for _, next := range plan.extents {
+		for _, own := range w.changes.repackedRanges.ListGaps(next.offset, next.end()) {
+			merged.extents = append(merged.extents, next.clip(own.Start, own.End))
+		}
+	}
+	return &merged
+}
