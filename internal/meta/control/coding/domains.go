@@ -24,10 +24,17 @@ type Domains struct {
 }
 
 // MeasureDomains ignores the nodes without a weight.
-func MeasureDomains(nodes []*controlpb.StorageNode) (result Domains) {
+func MeasureDomains(nodes []*controlpb.StorageNode) Domains {
+	return MeasureSelectedDomains(nodes, (*controlpb.StorageNode).HasWeight)
+}
+
+// MeasureSelectedDomains describes the stripes on those of nodes that isSelected accepts.
+func MeasureSelectedDomains(
+	nodes []*controlpb.StorageNode, isSelected func(*controlpb.StorageNode) bool,
+) (result Domains) {
 	nodeCounts := make(map[nodehealth.DomainKey]int)
 	for _, node := range nodes {
-		if node.HasWeight() {
+		if isSelected(node) {
 			nodeCounts[nodehealth.GetDomainKey(node)]++
 			result.NodeCount++
 		}
@@ -67,4 +74,15 @@ func (d Domains) DescribeShortage(minTolerance uint32) string {
 			d.DomainCount, fragment.Count-1)
 	}
 	return ""
+}
+
+// DescribeNewShortage is DescribeShortage for what d has less of than before.
+func (d Domains) DescribeNewShortage(before Domains, minTolerance uint32) string {
+	if d.NodeCount >= before.NodeCount {
+		if d.Tolerance >= before.Tolerance {
+			return ""
+		}
+		d.NodeCount = max(d.NodeCount, placement.MinCodingNodeCount)
+	}
+	return d.DescribeShortage(minTolerance)
 }

@@ -77,21 +77,28 @@ func checkSpaceForCopies(current nodehealth.Snapshot) error {
 	return nil
 }
 
-// checkCodingDomains refuses to replace the record of a storage node with changed, or to take away its weight
-// if changed is nil, if stripes would then lack nodes or failure domains.
+// checkCodingDomains refuses to replace the record of an active storage node with changed, or to deactivate it if
+// changed is nil, if stripes would then lack nodes or failure domains: now, or once the nodes that are out return.
 func (e *Editor) checkCodingDomains(node, changed *controlpb.StorageNode) error {
-	if !e.Next.Coding.GetIsEnabled() || !node.HasWeight() {
+	if !e.Next.Coding.GetIsEnabled() || node.State != stateActive {
 		return nil
 	}
+	// A node that registers gets its weight back.
+	hasWeight := func(other *controlpb.StorageNode) bool {
+		return other.HasWeight() || changed != nil && other.Id == node.Id
+	}
+	isActive := func(other *controlpb.StorageNode) bool { return other.State == stateActive }
 	nodes := slices.Delete(slices.Clone(e.Next.StorageNodes), int(node.Id-1), int(node.Id))
 	if changed != nil {
 		nodes = append(nodes, changed)
 	}
-	before, after := coding.MeasureDomains(e.Next.StorageNodes), coding.MeasureDomains(nodes)
-	shortage := after.DescribeShortage(e.Next.Coding.MinDomainTolerance)
-	if shortage == "" || after.NodeCount == before.NodeCount && after.Tolerance >= before.Tolerance {
-		return nil
+	for _, isCounted := range []func(*controlpb.StorageNode) bool{hasWeight, isActive} {
+		before := coding.MeasureSelectedDomains(e.Next.StorageNodes, isCounted)
+		after := coding.MeasureSelectedDomains(nodes, isCounted)
+		if shortage := after.DescribeNewShortage(before, e.Next.Coding.MinDomainTolerance); shortage != "" {
+			return fserr.New(fserr.Invalid,
+				"after this change of storage node %q, %s; add a node, or disable coding first", node.Name, shortage)
+		}
 	}
-	return fserr.New(fserr.Invalid, "after this change of storage node %q, %s; add a node, or disable coding first",
-		node.Name, shortage)
+	return nil
 }

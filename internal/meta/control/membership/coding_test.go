@@ -82,3 +82,42 @@ func TestFragmentsOfALostMapGetASetting(t *testing.T) {
 	editor.adoptFragments([]nodehealth.StorageNode{{Report: report}, {}})
 	require.ErrorContains(t, editor.checkCodingDomains(editor.Next.StorageNodes[0], nil), "needs 12")
 }
+
+// newEditorWithOutNodes enables coding in four domains, moves the node at index 1 to domain 0, and then takes out and
+// evacuates the nodes at outIndexes.
+func newEditorWithOutNodes(t *testing.T, nodeCount int, outIndexes ...uint32) *Editor {
+	editor := newCodingEditor(t, nodeCount, 4)
+	request := &controlpb.SetCodingRequest{IsEnabled: true, AcceptsOneDomain: true}
+	require.NoError(t, editor.SetCoding(request, nodehealth.Snapshot{}))
+	_, err := editor.RegisterStorage(makeRegistration(1, 0), false)
+	require.NoError(t, err)
+	for _, index := range outIndexes {
+		node := editor.editStorageNode(index + 1)
+		node.Down, node.Out, node.IsEvacuated = true, true, true
+		editor.updateWeight(node)
+	}
+	return NewEditor(editor.Next)
+}
+
+func TestOutNodeCannotPutFourFragmentsInOneDomain(t *testing.T) {
+	for _, outIndexes := range [][]uint32{{5}, {1, 5}, {2, 3}, {2, 3, 5}} {
+		editor := newEditorWithOutNodes(t, 12, outIndexes...)
+		_, err := editor.RegisterStorage(makeRegistration(5, 0), false)
+		require.ErrorContains(t, err, "at most 3 share a failure domain", "outIndexes=%v", outIndexes)
+		_, err = editor.RegisterStorage(makeRegistration(5, 1), false)
+		require.NoError(t, err, "outIndexes=%v", outIndexes)
+	}
+}
+
+func TestDrainOrRemovalOfOutNodeLeavesTwelveActiveNodes(t *testing.T) {
+	for _, state := range []controlpb.NodeState{stateDraining, stateRemoved} {
+		editor := newEditorWithOutNodes(t, 13, 0, 1)
+		setState := func(index int, isForced bool) error {
+			return editor.SetStorageState(nodehealth.StorageNode{Node: editor.Next.StorageNodes[index]},
+				&controlpb.SetNodeStateRequest{State: state, Force: isForced})
+		}
+		require.NoError(t, setState(0, false))
+		require.ErrorContains(t, setState(1, false), "needs 12")
+		require.NoError(t, setState(1, true))
+	}
+}
