@@ -37,7 +37,7 @@ func (node *Node) register(ctx context.Context) (*controlclient.Registration, er
 	return registration, err
 }
 
-// announceDiskChanges registers again after a disk is detached or attached. Other nodes
+// announceDiskChanges registers again after a disk is detached, attached or reindexed. Other nodes
 // take that for a restart: they discard this node's confirmations and offer it their blocks.
 func (node *Node) announceDiskChanges(ctx context.Context, registration *controlclient.Registration) {
 	for {

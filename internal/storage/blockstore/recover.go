@@ -105,7 +105,11 @@ func (store *Store) rebuildIndex() error {
 	if err := store.discardIndex(); err != nil {
 		return err
 	}
-	return store.load()
+	err := store.load()
+	if err == nil && store.options.OnRebuild != nil {
+		store.options.OnRebuild()
+	}
+	return err
 }
 
 func (store *Store) recoverIndex() (err error) {

@@ -57,6 +57,8 @@ type Options struct {
 	Logger       *slog.Logger
 	// OnCorrupt is called, and must not block, when a copy is found to be bad.
 	OnCorrupt func(block.Hash)
+	// OnRebuild is called, and must not block, when the open store has replaced its index and may have lost records.
+	OnRebuild func()
 	// SurvivesFatalErrors is for a process with other stores. After an error from which the
 	// index cannot recover, there is then no panic: ProbeDisk fails, and other calls may hang.
 	SurvivesFatalErrors bool

@@ -106,11 +106,13 @@ func (set *Set) Run(ctx context.Context) {
 	workers.Wait()
 }
 
-// WatchDisks returns a channel that closes when a disk is next attached or detached.
+// WatchDisks returns a channel that closes when a disk is next attached or detached, or has rebuilt its index.
 func (set *Set) WatchDisks() <-chan struct{} {
 	_, changed := set.attached.Watch()
 	return changed
 }
+
+func (set *Set) notifyWatchers() { set.attached.Update(func(disks []*disk) []*disk { return disks }) }
 
 // Close closes the attached disks. Run must have returned.
 func (set *Set) Close() error {

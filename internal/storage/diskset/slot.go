@@ -152,7 +152,7 @@ func (slot *slot) openDisk(ctx context.Context) openResult {
 
 func (slot *slot) openStore() (*disk, error) {
 	options := slot.set.options.Store
-	options.Directory, options.Logger = slot.directory, slot.logger
+	options.Directory, options.Logger, options.OnRebuild = slot.directory, slot.logger, slot.set.notifyWatchers
 	var mountPoint string
 	var err error
 	if options.FS == vfs.Default {
