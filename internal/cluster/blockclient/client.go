@@ -5,7 +5,7 @@
 //     nodes, in distinct failure domains where three can be reached (B1).
 //   - Get returns only bytes that it verified against the block's hash (B2).
 //   - A block is reported missing only after every node that may hold it under
-//     a refreshed map has denied having a good copy (B3).
+//     a refreshed map has denied having a good copy, and no other node shows one (B3).
 //
 // All three run as a quorum call (quorum.go), which goes on to the next
 // candidate when a node fails or is slow, and fails after Options.Timeout without progress.
@@ -208,6 +208,9 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 		return nil, block.ErrHot
 	}
 	if fserr.Is(err, fserr.NotFound) {
+		if data := c.fetchFromOtherNodes(ctx, part); data != nil {
+			return data, nil
+		}
 		for _, node := range c.options.Maps.GetMap().Record().StorageNodes {
 			if node.Out && !node.IsEvacuated && node.State != controlpb.NodeState_NODE_STATE_REMOVED {
 				return nil, fserr.New(fserr.Unavailable, "storage node %q is out and may have the block: %v",

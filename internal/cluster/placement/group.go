@@ -4,7 +4,8 @@
 // A hash belongs to a placement group, and weighted rendezvous hashing orders
 // the storage nodes for each group. There is no location table. The map keeps
 // the weights of every version since the cluster was last clean, so a saved
-// block is always on a node that Map.GetHolders returns (B3).
+// block is on a node that Map.GetHolders returns, with the exceptions of
+// Map.ListOtherNodes (B3).
 package placement
 
 import "encoding/binary"

@@ -203,7 +203,7 @@ func (m *Map) ListOwnedGroups(id ids.NodeID) (groups []Group) {
 	return groups
 }
 
-// GetHolders returns every node that may hold a saved block of group (B3): the
+// GetHolders returns the nodes that are expected to hold a saved block of group (B3): the
 // current candidates, then the other candidates of each map since the cluster
 // was last clean.
 func (m *Map) GetHolders(group Group) []*Node { return m.listHolders(group, CandidateCount) }
@@ -218,6 +218,14 @@ func (m *Map) listHolders(group Group, candidateCount int) []*Node {
 		}
 	}
 	return holders
+}
+
+// ListOtherNodes returns the storage nodes that are neither down nor among holders. Until repair has moved them, they
+// can have blocks that were placed under a layout which the map lacks: after a restore, or after they were out (B3).
+func (m *Map) ListOtherNodes(holders []*Node) []*Node {
+	return slices.DeleteFunc(m.GetStorageNodes(), func(node *Node) bool {
+		return node.Down || slices.Contains(holders, node)
+	})
 }
 
 // IsStale reports whether version may predate the last change to the candidate

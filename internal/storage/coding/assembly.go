@@ -47,7 +47,7 @@ type fetch struct {
 
 // assembly reads one range of a coded block. One goroutine uses it. It fetches more in steps, until the result
 // matches the hash: the range itself, then enough of its column to decode it, then the column from all
-// owners, and then from every holder.
+// owners, from every holder, and at last from all other nodes.
 type assembly struct {
 	*Coder
 	part        block.Range
@@ -60,10 +60,11 @@ type assembly struct {
 
 	// requiredCount is the number of slices whose column is to be fetched.
 	requiredCount int
-	isSearching   bool
-	fetches       []*fetch
-	pendingCount  int
-	results       chan *fetch
+	// isSearching is set once the holders are asked for their fragments, and hasAskedAll once the other nodes are.
+	isSearching, hasAskedAll bool
+	fetches                  []*fetch
+	pendingCount             int
+	results                  chan *fetch
 	// lastFailure is the last error that was not a definite answer.
 	lastFailure error
 
@@ -164,6 +165,12 @@ func (a *assembly) takeNextStep(ctx context.Context) bool {
 		a.isSearching = true
 		for _, holder := range a.clusterMap.GetStripeHolders(placement.GetGroup(a.part.Hash)) {
 			a.startFetch(ctx, &fetch{node: holder, index: -1})
+		}
+	case !a.hasAskedAll:
+		a.hasAskedAll = true
+		holders := a.clusterMap.GetStripeHolders(placement.GetGroup(a.part.Hash))
+		for _, node := range a.clusterMap.ListOtherNodes(holders) {
+			a.startFetch(ctx, &fetch{node: node, index: -1})
 		}
 	default:
 		return false

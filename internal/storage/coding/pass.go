@@ -67,8 +67,10 @@ type task struct {
 	stripe      placement.Stripe
 	// fragmentOwners is ordered by index.
 	fragmentOwners, copyOwners []owner
-	// fragmentMasks has the good fragments of each holder that was asked.
+	// fragmentMasks has the good fragments of each node that locateFragments has asked, and is nil before.
 	fragmentMasks map[ids.NodeID]uint32
+	// decodableMask has the indexes of which it has found a fragment or a full copy.
+	decodableMask uint32
 	isDropped     bool
 }
 

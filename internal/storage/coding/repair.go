@@ -8,7 +8,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
@@ -107,73 +106,6 @@ func (pass *Pass) needsCopies(t *task) bool {
 	return !t.hasAllCopies() && pass.presumeSpread(t) < requiredSpread
 }
 
-// computeSpread returns the size of a maximum matching between nodes and the indexes that they have.
-func (t *task) computeSpread(hasOwnFragment func(owner) bool) (spread int) {
-	masks := make(map[ids.NodeID]uint32, fragment.Count)
-	for id, mask := range t.fragmentMasks {
-		masks[id] = mask
-	}
-	for index, target := range t.fragmentOwners {
-		if hasOwnFragment(target) {
-			masks[target.ID] |= 1 << index
-		}
-	}
-	var matched [fragment.Count]ids.NodeID
-	var visitedMask uint32
-	var matchNode func(id ids.NodeID) bool
-	matchNode = func(id ids.NodeID) bool {
-		for index := range matched {
-			if bit := uint32(1) << index; masks[id]&^visitedMask&bit != 0 {
-				if visitedMask |= bit; matched[index] == 0 || matchNode(matched[index]) {
-					matched[index] = id
-					return true
-				}
-			}
-		}
-		return false
-	}
-	for id := range masks {
-		if visitedMask = 0; matchNode(id) {
-			spread++
-		}
-	}
-	return spread
-}
-
-// locateFragments asks all holders for their fragments of tasks, which may be on their way to other owners.
-func (pass *Pass) locateFragments(ctx context.Context, tasks []*task) {
-	asked, holders := make(map[ids.NodeID][]*task), make(map[placement.Group][]*placement.Node)
-	for _, t := range tasks {
-		group := placement.GetGroup(t.Hash)
-		if holders[group] == nil {
-			holders[group] = pass.clusterMap.GetStripeHolders(group)
-		}
-		for _, holder := range holders[group] {
-			asked[holder.ID] = append(asked[holder.ID], t)
-		}
-		t.fragmentMasks = make(map[ids.NodeID]uint32)
-	}
-	callEachNode(ctx, pass, asked, storagepb.MaxBatchCount,
-		func(ctx context.Context, node *placement.Node, batch []*task) error {
-			var hashes []byte
-			for _, t := range batch {
-				hash := t.GetBlockHash()
-				hashes = append(hashes, hash[:]...)
-			}
-			replicas, err := pass.fetchReplicas(ctx, node, hashes)
-			if err != nil {
-				return err
-			}
-			pass.mu.Lock()
-			defer pass.mu.Unlock()
-			for position, t := range batch {
-				t.fragmentMasks[node.ID] = replicas[position].FragmentMask
-				t.blockLength = max(t.blockLength, int(replicas[position].Length))
-			}
-			return nil
-		})
-}
-
 // completeStripes has the owners build the fragments that they lack, and drops the surplus ones (B5).
 func (pass *Pass) completeStripes(ctx context.Context, tasks []*task) error {
 	isOffered := func(t *task, index int) bool {
@@ -186,7 +118,8 @@ func (pass *Pass) completeStripes(ctx context.Context, tasks []*task) error {
 	offered := selectTasks(tasks, func(t *task) bool {
 		for index := range t.fragmentOwners {
 			if isOffered(t, index) {
-				return pass.findBlockLength(ctx, t)
+				// Each owner would search all nodes for an undecodable block.
+				return pass.findBlockLength(ctx, t) && !t.isUndecodable()
 			}
 		}
 		return false

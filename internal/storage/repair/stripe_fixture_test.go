@@ -153,6 +153,9 @@ func (node *codingNode) startServices(id ids.NodeID) {
 	storagepb.Check.Handle(server, guardHandler(node,
 		func(_ context.Context, request *storagepb.CheckRequest) (*storagepb.CheckResponse, error) {
 			replica := &storagepb.Replica{FragmentMask: node.getFragmentMask(block.Hash(request.Hashes))}
+			if info, err := node.store.Lookup(block.Hash(request.Hashes)); err == nil && !info.Corrupt {
+				replica.State, replica.Length = storagepb.ReplicaState_REPLICA_STATE_PRESENT, uint32(info.Length)
+			}
 			count := len(request.Hashes) / block.HashSize // All are those of one block.
 			return &storagepb.CheckResponse{Replicas: slices.Repeat([]*storagepb.Replica{replica}, count)}, nil
 		}))

@@ -175,7 +175,15 @@ func (c *blockChecker) checkBatch(ctx context.Context) error {
 		}
 		pending = slices.DeleteFunc(pending, (*checkedBlock).isComplete)
 	}
-	for _, checked := range pending {
+	lost := slices.DeleteFunc(slices.Clone(pending), func(checked *checkedBlock) bool {
+		return checked.getTolerance() >= 0
+	})
+	if err := c.countCopies(ctx, lost, func(group placement.Group) []*placement.Node {
+		return clusterMap.ListOtherNodes(clusterMap.GetStripeHolders(group))
+	}); err != nil {
+		return err
+	}
+	for _, checked := range slices.DeleteFunc(pending, (*checkedBlock).isComplete) {
 		c.damagedHashes[checked.hash] = true
 		for _, origin := range checked.referrers {
 			if c.damaged[origin] == nil {
