@@ -6,6 +6,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -90,4 +91,18 @@ func (node *Node) handleOfferFragments(
 		return nil, err
 	}
 	return member.coder.HandleOffer(ctx, request)
+}
+
+// stampStripes needs no check of the caller's map, because the owners check that of this node (B5).
+func (node *Node) stampStripes(
+	ctx context.Context, hashes []block.Hash, request *storagepb.StampRequest,
+) (*storagepb.StampResponse, error) {
+	node.throttle.RecordClientCall()
+	member, err := node.waitForMembership(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stamped := make([]bool, len(hashes))
+	member.coder.StampStripes(ctx, hashes, ids.Epoch(request.Epoch), stamped)
+	return &storagepb.StampResponse{Stamped: stamped, MapVersion: node.getMapVersion()}, nil
 }

@@ -91,6 +91,9 @@ func (node *Node) handleStamp(ctx context.Context, request *storagepb.StampReque
 	if err != nil {
 		return nil, err
 	}
+	if request.IsStripeOnly {
+		return node.stampStripes(ctx, hashes, request)
+	}
 	var stamped []bool
 	err = node.runWrite(ctx, request, hashes, func() error {
 		// RaiseStamps refuses the copies that this finds corrupt.

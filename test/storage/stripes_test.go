@@ -89,6 +89,16 @@ func TestCloneOfCodedFilesMakesNoCopyAndDisablingRestoresThree(t *testing.T) {
 	f.waitForRecords(placement.CopyCount, f.nodes...)
 }
 
+func TestCloneOfCodedFilesMakesNoCopyWithoutOneNode(t *testing.T) {
+	f := startCodedFixture(t, 12, nil)
+	require.NoError(t, f.KillNodes(f.nodes[:1]))
+	for index, file := range f.files {
+		f.RequireCommand("clone", getFilePath(file), fmt.Sprint("/copy", index))
+	}
+	f.StartStoppedNodes()
+	f.waitForRecords(fragment.Count, f.nodes...)
+}
+
 func TestScrubReplacesCorruptFragment(t *testing.T) {
 	f := startCodedFixture(t, 12, func(file *config.File) { file.Storage.ScrubPeriod.Duration = 4 * time.Second })
 	hash := f.files[0].Hash

@@ -3,6 +3,7 @@
 // Invariants:
 //   - Put and Stamp succeed only with acknowledgements from three distinct
 //     nodes, in distinct failure domains where three can be reached (B1).
+//     A stamp also succeeds if a node has confirmed the block's stripe.
 //   - Get returns only bytes that it verified against the block's hash (B2).
 //   - A block is reported missing only after every node that may hold it under
 //     a refreshed map has denied having a good copy, and no other node shows one (B3).
@@ -126,8 +127,8 @@ func (c *Client) Put(ctx context.Context, hash block.Hash, data []byte, epoch id
 }
 
 // Stamp gives an existing block of blockLength bytes the guarantee of a Put
-// with epoch. It transfers the bytes only if fewer than three candidates have
-// them, and fails like Get if the block no longer exists.
+// with epoch. It transfers the bytes only if neither three candidates nor a
+// stripe have them, and fails like Get if the block no longer exists.
 func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error {
 	_, err := c.runQuorum(ctx, operation{
 		name:          "stamp",
@@ -150,7 +151,7 @@ func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, ep
 			return nil, err
 		},
 	})
-	if err == nil {
+	if err == nil || c.stampStripe(ctx, hash, blockLength, epoch) {
 		return nil
 	}
 	data, err := c.Get(ctx, block.Range{Hash: hash, BlockLength: blockLength, Length: blockLength})

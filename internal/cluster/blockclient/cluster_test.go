@@ -48,6 +48,8 @@ type fakeNode struct {
 	isHot         bool
 	// isCoded makes the node report each block as coded, to a get that accepts that.
 	isCoded bool
+	// fragmentMask is the node's answer to a check of any block.
+	fragmentMask uint32
 }
 
 func (n *fakeNode) setFault(injected fault) { n.fault.Store(&injected) }
@@ -101,6 +103,9 @@ func (n *fakeNode) stamp(ctx context.Context, request *storagepb.StampRequest) (
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if request.IsStripeOnly {
+		return &storagepb.StampResponse{Stamped: []bool{n.fragmentMask != 0}}, nil
+	}
 	hash := block.Hash(request.Hashes)
 	if n.blocks[hash] != nil {
 		n.stamps[hash] = max(n.stamps[hash], request.Epoch)

@@ -19,14 +19,17 @@ const (
 	checkHedgeDelay = 100 * time.Millisecond
 )
 
-// CheckCopies reports for each of hashes whether three candidates show a copy now. It reads only their indexes.
+// CheckCopies reports for each of hashes whether three candidates show a copy now, or ten owners their fragments.
+// It reads only their indexes.
 func (c *Client) CheckCopies(ctx context.Context, hashes []block.Hash) (hasCopies []bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	copyCounts := make([]atomic.Int32, len(hashes))
+	clusterMap, records := c.options.Maps.GetMap(), make([]foundRecords, len(hashes))
 	var completeCount atomic.Int64
-	recordCopy := func(index int) {
-		if copyCounts[index].Add(1) == placement.CopyCount && completeCount.Add(1) == int64(len(hashes)) {
+	recordReplica := func(index int, node *placement.Node, replica *storagepb.Replica) {
+		found := &records[index]
+		if found.addReplica(clusterMap, hashes[index], node, replica) && !found.isSafe.Swap(true) &&
+			completeCount.Add(1) == int64(len(hashes)) {
 			cancel()
 		}
 	}
@@ -34,7 +37,7 @@ func (c *Client) CheckCopies(ctx context.Context, hashes []block.Hash) (hasCopie
 	askNodes := func(listNodes func(placement.Group) []*placement.Node) {
 		indexesByNode := make(map[*placement.Node][]int)
 		for index, hash := range hashes {
-			if copyCounts[index].Load() < placement.CopyCount {
+			if !records[index].isSafe.Load() {
 				for _, node := range listNodes(placement.GetGroup(hash)) {
 					indexesByNode[node] = append(indexesByNode[node], index)
 				}
@@ -43,17 +46,20 @@ func (c *Client) CheckCopies(ctx context.Context, hashes []block.Hash) (hasCopie
 		var calls sync.WaitGroup
 		for node, indexes := range indexesByNode {
 			if !node.Down && !c.puts.isHung(node.ID, time.Now()) {
-				calls.Go(func() { c.findCopies(ctx, node, hashes, indexes, recordCopy) })
+				calls.Go(func() { c.findCopies(ctx, node, hashes, indexes, recordReplica) })
 			}
 		}
 		calls.Wait()
 	}
-	clusterMap := c.options.Maps.GetMap()
 	askOtherCandidates := sync.OnceFunc(func() {
 		askNodes(func(group placement.Group) []*placement.Node {
-			owners := clusterMap.GetOwners(group)
-			return slices.DeleteFunc(clusterMap.GetCandidates(group),
-				func(node *placement.Node) bool { return slices.Contains(owners, node) })
+			owners, candidates := clusterMap.GetOwners(group), clusterMap.GetCandidates(group)
+			if clusterMap.Record().Coding != nil {
+				stripe := clusterMap.GetStripe(group)
+				candidates = stripe[:]
+			}
+			return slices.DeleteFunc(candidates,
+				func(node *placement.Node) bool { return node == nil || slices.Contains(owners, node) })
 		})
 	})
 	hedge := time.AfterFunc(checkHedgeDelay, askOtherCandidates)
@@ -63,14 +69,42 @@ func (c *Client) CheckCopies(ctx context.Context, hashes []block.Hash) (hasCopie
 
 	hasCopies = make([]bool, len(hashes))
 	for index := range hasCopies {
-		hasCopies[index] = copyCounts[index].Load() >= placement.CopyCount
+		hasCopies[index] = records[index].isSafe.Load()
 	}
 	return hasCopies
 }
 
-// findCopies calls recordCopy with those of indexes whose blocks node has, until a call fails.
+// foundRecords is what the nodes have shown of one block.
+type foundRecords struct {
+	isSafe atomic.Bool
+
+	mu             sync.Mutex
+	copyCount      int
+	fragmentOwners []*placement.Node
+}
+
+// addReplica counts the answer of node, and reports whether the block is as safe as three copies.
+func (found *foundRecords) addReplica(
+	clusterMap *placement.Map, hash block.Hash, node *placement.Node, replica *storagepb.Replica,
+) bool {
+	found.mu.Lock()
+	defer found.mu.Unlock()
+	if replica.State == storagepb.ReplicaState_REPLICA_STATE_PRESENT {
+		found.copyCount++
+	}
+	if replica.FragmentMask != 0 {
+		stripe := clusterMap.GetStripe(placement.GetGroup(hash))
+		if index := slices.Index(stripe[:], node); index >= 0 && replica.FragmentMask&(1<<index) != 0 {
+			found.fragmentOwners = append(found.fragmentOwners, node)
+		}
+	}
+	return found.copyCount >= placement.CopyCount || placement.IsAsSafeAsCopies(found.fragmentOwners)
+}
+
+// findCopies calls recordReplica with the answer of node for each of indexes, until a call fails.
 func (c *Client) findCopies(
-	ctx context.Context, node *placement.Node, hashes []block.Hash, indexes []int, recordCopy func(index int),
+	ctx context.Context, node *placement.Node, hashes []block.Hash, indexes []int,
+	recordReplica func(index int, node *placement.Node, replica *storagepb.Replica),
 ) {
 	for batch := range slices.Chunk(indexes, storagepb.MaxBatchCount) {
 		request := &storagepb.CheckRequest{NodeId: uint32(node.ID)}
@@ -83,9 +117,7 @@ func (c *Client) findCopies(
 			return
 		}
 		for position, replica := range response.Replicas {
-			if replica.State == storagepb.ReplicaState_REPLICA_STATE_PRESENT {
-				recordCopy(batch[position])
-			}
+			recordReplica(batch[position], node, replica)
 		}
 	}
 }

@@ -17,7 +17,7 @@ func (n *fakeNode) check(ctx context.Context, request *storagepb.CheckRequest) (
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	replica := new(storagepb.Replica)
+	replica := &storagepb.Replica{FragmentMask: n.fragmentMask}
 	if n.blocks[block.Hash(request.Hashes)] != nil {
 		replica.State = storagepb.ReplicaState_REPLICA_STATE_PRESENT
 	}

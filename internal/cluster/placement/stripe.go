@@ -11,6 +11,10 @@ import (
 // MinCodingNodeCount leaves a node on which the fragments of a failed one are rebuilt.
 const MinCodingNodeCount = fragment.Count + 1
 
+// MinSafeSpread is the spread at which a stripe survives as many lost nodes as three copies do. The spread of
+// a stripe is the number of distinct indexes that it has on distinct nodes.
+const MinSafeSpread = fragment.DataCount + CopyCount - 1
+
 // Stripe has the owner of each fragment index of a placement group. Some are nil if the cluster has too few nodes.
 type Stripe [fragment.Count]*Node
 
@@ -41,12 +45,18 @@ func (m *Map) GetStripe(group Group) (stripe Stripe) {
 
 // IsDomainSafe reports whether every index has an owner, and the stripe survives the loss of any failure domain.
 func (stripe Stripe) IsDomainSafe() bool {
-	if slices.Contains(stripe[:], nil) {
+	return !slices.Contains(stripe[:], nil) && IsAsSafeAsCopies(stripe[:])
+}
+
+// IsAsSafeAsCopies reports whether one fragment on each of nodes, with distinct indexes, survives as many lost nodes
+// as three copies do, and no failure domain has more of them than a complete stripe can lose.
+func IsAsSafeAsCopies(nodes []*Node) bool {
+	if len(nodes) < MinSafeSpread {
 		return false
 	}
-	for _, node := range stripe {
+	for _, node := range nodes {
 		count := 0
-		for _, other := range stripe {
+		for _, other := range nodes {
 			if node.SharesDomain(other) {
 				count++
 			}

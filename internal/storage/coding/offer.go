@@ -92,7 +92,7 @@ func (pass *Pass) sendOffers(ctx context.Context, offers map[ids.NodeID][]offer,
 		}
 		pass.mu.Lock()
 		defer pass.mu.Unlock()
-		pass.availableBytes[node.ID] = response.GetAvailableBytes()
+		pass.spaces[node.ID] = nodeSpace{response.GetUsedBytes(), response.GetAvailableBytes()}
 		return err
 	})
 }

@@ -38,15 +38,14 @@ type Pass struct {
 	mu sync.Mutex
 	// failed holds the nodes that are not asked again until their record in the map changes.
 	failed map[*placement.Node]bool
-	// availableBytes has the free space that each node reported last.
-	availableBytes map[ids.NodeID]uint64
+	spaces map[ids.NodeID]nodeSpace
 }
 
 // NewPass makes no call.
 func (coder *Coder) NewPass(clusterMap *placement.Map) *Pass {
 	return &Pass{
 		Coder: coder, clusterMap: clusterMap, failed: make(map[*placement.Node]bool),
-		availableBytes: make(map[ids.NodeID]uint64),
+		spaces: make(map[ids.NodeID]nodeSpace),
 	}
 }
 
@@ -105,6 +104,10 @@ func selectTasks(tasks []*task, isSelected func(*task) bool) []*task {
 	return slices.DeleteFunc(slices.Clone(tasks), func(candidate *task) bool { return !isSelected(candidate) })
 }
 
+func selectOwners(owners []owner, isSelected func(owner) bool) []owner {
+	return slices.DeleteFunc(slices.Clone(owners), func(candidate owner) bool { return !isSelected(candidate) })
+}
+
 func areAllOwners(owners []owner, condition func(owner) bool) bool {
 	return !slices.ContainsFunc(owners, func(next owner) bool { return !condition(next) })
 }
@@ -133,14 +136,6 @@ func (pass *Pass) isReachable(target owner) bool {
 	pass.mu.Lock()
 	defer pass.mu.Unlock()
 	return !node.Down && !pass.failed[node]
-}
-
-// lacksSpace reports whether target stores nothing of its task, and has less than byteCount bytes available.
-func (pass *Pass) lacksSpace(target owner, byteCount int) bool {
-	pass.mu.Lock()
-	defer pass.mu.Unlock()
-	availableBytes, isKnown := pass.availableBytes[target.ID]
-	return !target.isStored && isKnown && !storagepb.HasSpace(availableBytes, byteCount)
 }
 
 // areAnswersValid reports whether, between the map of the pass and current, the stripe of t and the setting
@@ -175,6 +170,9 @@ func (pass *Pass) dropRecords(tasks []*task, getOwners func(*task) []owner) erro
 	return err
 }
 
-func getFragmentOwners(t *task) []owner { return t.fragmentOwners }
+// getFragmentOwners omits the indexes that have no owner.
+func getFragmentOwners(t *task) []owner {
+	return selectOwners(t.fragmentOwners, func(target owner) bool { return target.Node != nil })
+}
 
 func getCopyOwners(t *task) []owner { return t.copyOwners }

@@ -50,7 +50,7 @@ func (coder *Coder) HandleOffer(
 		return nil, err
 	}
 	usage, err := coder.options.Store.GetUsage()
-	return &storagepb.OfferResponse{Stored: stored, AvailableBytes: uint64(usage.AvailableBytes)}, err
+	return NewOfferResponse(stored, usage), err
 }
 
 // decodeOffer refuses an offer unless this node places its stripes as the caller does, and owns a fragment of each.

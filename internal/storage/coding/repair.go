@@ -11,10 +11,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
-// minSafeSpread is the spread at which a stripe survives as many lost nodes as three copies do. The spread of
-// a stripe is the number of distinct indexes that it has on distinct nodes.
-const minSafeSpread = fragment.DataCount + placement.CopyCount - 1
-
 // Unfinished describes a fragment for which a repair has left work.
 type Unfinished struct {
 	Group placement.Group
@@ -57,12 +53,18 @@ func (pass *Pass) RepairFragments(ctx context.Context, fragments []blockstore.In
 		// A stripe that lacks one fragment goes before rebalancing, like a block with two copies.
 		copyCount := max(t.computeSpread(isStored)-fragment.DataCount, 1)
 		isDeferred[t] = !round.Covers(copyCount) || t.hasAllCopies() && !round.Covers(placement.CopyCount)
+		if pass.lacksSpareSpace() && pass.isReplaced(t) {
+			isDeferred[t] = false // The more urgent rebuilds need its space.
+		}
 	}
 	selected := selectTasks(tasks, func(t *task) bool { return !isDeferred[t] })
-	if err := pass.completeStripes(ctx, selected); err != nil {
-		return nil, err
+	// A moved fragment takes its space twice until the end of its batch.
+	for batch := range slices.Chunk(selected, conversionBatchCount) {
+		if err := pass.completeStripes(ctx, batch); err != nil {
+			return nil, err
+		}
 	}
-	pass.offerCopies(ctx, selectTasks(selected, pass.needsCopies), true)
+	pass.addSpareCopies(ctx, selectTasks(selected, pass.needsCopies))
 
 	var unfinished []Unfinished
 	for _, t := range slices.DeleteFunc(tasks, pass.isFinished) {
@@ -76,15 +78,26 @@ func (pass *Pass) RepairFragments(ctx context.Context, fragments []blockstore.In
 
 func (pass *Pass) isSurplus(t *task) bool { return !pass.isSelf(t.stripe[t.GetFragmentIndex()]) }
 
-// isFinished accepts a surplus fragment on an owner while the stripe would not survive a lost domain without it.
+// canDropSurplus reports whether the fragment of t is surplus, and is to be dropped once all owners have theirs. If the
+// stripe lacks nodes or domains, that needs an owner of its index, and this node to be an owner without spare space.
+func (pass *Pass) canDropSurplus(t *task) bool {
+	return pass.isSurplus(t) && (t.stripe.IsDomainSafe() || t.stripe[t.GetFragmentIndex()] != nil &&
+		slices.ContainsFunc(t.stripe[:], pass.isSelf) && pass.lacksSpareSpace())
+}
+
+// isReplaced reports whether the fragment of t can be dropped after its owner has reread it (B5).
+func (pass *Pass) isReplaced(t *task) bool {
+	return pass.canDropSurplus(t) && areAllOwners(getFragmentOwners(t), isStored)
+}
+
 func (pass *Pass) isFinished(t *task) bool {
-	return t.isDropped || t.isStripeComplete() &&
-		(!pass.isSurplus(t) || !t.stripe.IsDomainSafe() && slices.ContainsFunc(t.stripe[:], pass.isSelf))
+	return t.isDropped ||
+		t.isStripeComplete() && slices.ContainsFunc(t.stripe[:], pass.isSelf) && !pass.canDropSurplus(t)
 }
 
 func (pass *Pass) isPending(t *task) bool {
 	return t.isStripeComplete() || !slices.ContainsFunc(t.stripe[:], pass.isSelf) ||
-		t.computeSpread(isStored) < minSafeSpread && !t.hasAllCopies() ||
+		t.computeSpread(isStored) < placement.MinSafeSpread && !t.hasAllCopies() ||
 		!areAllOwners(t.fragmentOwners, func(target owner) bool {
 			return target.Node == nil || target.isStored || pass.lacksSpace(target, maxFragmentBytes)
 		})
@@ -99,7 +112,7 @@ func (pass *Pass) presumeSpread(t *task) int {
 
 // needsCopies reports whether a stripe that could not be completed is less safe than the block's copies would be.
 func (pass *Pass) needsCopies(t *task) bool {
-	requiredSpread := minSafeSpread
+	requiredSpread := placement.MinSafeSpread
 	if slices.ContainsFunc(t.stripe[:], func(node *placement.Node) bool { return node != nil && node.IsOutDeferred }) {
 		requiredSpread-- // The cluster lacks the space, so repair keeps only two copies of other blocks.
 	}
@@ -111,8 +124,8 @@ func (pass *Pass) completeStripes(ctx context.Context, tasks []*task) error {
 	isOffered := func(t *task, index int) bool {
 		target := t.fragmentOwners[index]
 		// Without all owners nothing can be dropped, so rereading is of no use.
-		mustReread := index == t.GetFragmentIndex() && pass.isSurplus(t) &&
-			areAllOwners(t.fragmentOwners, pass.canStoreFragment)
+		mustReread := index == t.GetFragmentIndex() && pass.canDropSurplus(t) &&
+			areAllOwners(getFragmentOwners(t), pass.canStoreFragment)
 		return pass.canStoreFragment(target) && (!target.isStored || mustReread)
 	}
 	offered := selectTasks(tasks, func(t *task) bool {
@@ -126,8 +139,7 @@ func (pass *Pass) completeStripes(ctx context.Context, tasks []*task) error {
 	})
 	pass.offerFragments(ctx, offered, actionConfirm, isOffered)
 	return pass.dropRecords(selectTasks(offered, func(t *task) bool {
-		return pass.isSurplus(t) && t.stripe.IsDomainSafe() && t.isStripeComplete() &&
-			t.fragmentOwners[t.GetFragmentIndex()].isConfirmed
+		return pass.isReplaced(t) && t.fragmentOwners[t.GetFragmentIndex()].isConfirmed
 	}), getFragmentOwners)
 }
 

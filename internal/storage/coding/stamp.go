@@ -2,37 +2,91 @@ package coding
 
 import (
 	"context"
+	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
-// StampStripes sets isStamped for each of hashes of which the node has a fragment, and whose owners have all reread
-// theirs and raised their stamps to epoch. Such a stripe is at least as safe as three copies (B1).
+// minSpareBytesForPuts covers the puts that a client makes in parallel after its stamps are refused.
+const minSpareBytesForPuts = 64 * block.MaxSize
+
+// StampStripes sets isStamped for each of hashes of which the node has a fragment, and whose owners have reread
+// enough fragments and raised their stamps to epoch (B1). That is a safe stripe, or any that can be decoded if
+// the three copies that the caller would put exceed the spare space.
 func (coder *Coder) StampStripes(ctx context.Context, hashes []block.Hash, epoch ids.Epoch, isStamped []bool) {
 	var coded []blockstore.Info
-	var positions []int
+	positions := make(map[block.Hash][]int)
 	for position, hash := range hashes {
 		if isStamped[position] {
 			continue
 		}
-		if _, err := coder.FindFragment(hash); err == nil {
-			coded, positions = append(coded, blockstore.Info{Hash: hash, Stamp: epoch}), append(positions, position)
+		if index, err := coder.FindFragment(hash); err == nil {
+			info := blockstore.Info{Hash: fragment.MakeKey(hash, index), Stamp: epoch, Kind: blockstore.Kind(index + 1)}
+			coded, positions[info.Hash] = append(coded, info), append(positions[info.Hash], position)
 		}
 	}
 	if len(coded) == 0 {
 		return
 	}
 	pass := coder.NewPass(coder.getMap())
-	tasks := pass.newTasks(coded)
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	pass.offerFragments(ctx, selectTasks(tasks, func(t *task) bool {
-		return t.stripe.IsDomainSafe() && areAllOwners(t.fragmentOwners, pass.isReachable)
-	}), actionReread, nil)
-	for index, t := range tasks {
-		isStamped[positions[index]] = areAllOwners(t.fragmentOwners, isConfirmed) &&
-			pass.areAnswersValid(t, t.fragmentOwners, coder.getMap())
+	for _, t := range pass.stampFragments(ctx, pass.newTasks(coded)) {
+		if !areAllOwners(t.fragmentOwners, isConfirmed) {
+			// Repair brings the stamp to the other owners, or rebuilds what they have swept without it.
+			coder.options.MarkDirty(placement.GetGroup(t.Hash))
+		}
+		for _, position := range positions[t.Hash] {
+			isStamped[position] = true
+		}
 	}
+}
+
+// stampFragments returns those of tasks that need no copies.
+func (pass *Pass) stampFragments(ctx context.Context, tasks []*task) []*task {
+	// The query finds the owners that do not answer, and saves rereading a stripe that the caller will copy.
+	pass.offerFragments(ctx, tasks, actionQuery, nil)
+	tasks = selectTasks(tasks, func(t *task) bool { return pass.isStampSufficient(t, pass.isReachable) })
+	pass.offerFragments(ctx, tasks, actionReread, nil)
+
+	// After a change of the map, some fragments are still on their previous owners.
+	incomplete := selectTasks(tasks, func(t *task) bool {
+		return !pass.isDisabled() && !pass.isStampSafe(t, isConfirmed) && pass.findBlockLength(ctx, t)
+	})
+	pass.offerFragments(ctx, incomplete, actionConfirm, func(t *task, index int) bool {
+		return !t.fragmentOwners[index].isConfirmed && pass.canStoreFragment(t.fragmentOwners[index])
+	})
+	return selectTasks(tasks, func(t *task) bool {
+		return pass.isStampSufficient(t, isConfirmed) &&
+			pass.areAnswersValid(t, selectOwners(t.fragmentOwners, isConfirmed), pass.getMap())
+	})
+}
+
+// listStampedNodes returns the owners that hasStamp accepts. It returns none unless this node is among them, because
+// its repair offers the stamp of its own fragment.
+func (pass *Pass) listStampedNodes(t *task, hasStamp func(owner) bool) (nodes []*placement.Node) {
+	for _, target := range selectOwners(t.fragmentOwners, hasStamp) {
+		nodes = append(nodes, target.Node)
+	}
+	if !slices.ContainsFunc(nodes, pass.isSelf) {
+		return nil
+	}
+	return nodes
+}
+
+func (pass *Pass) isStampSafe(t *task, hasStamp func(owner) bool) bool {
+	return placement.IsAsSafeAsCopies(pass.listStampedNodes(t, hasStamp))
+}
+
+func (pass *Pass) isStampSufficient(t *task, hasStamp func(owner) bool) bool {
+	return pass.isStampSafe(t, hasStamp) ||
+		len(pass.listStampedNodes(t, hasStamp)) >= fragment.DataCount && !pass.canPutCopies(t)
+}
+
+// canPutCopies reports whether the nodes that a client would choose have the spare space for the copies of t.
+func (pass *Pass) canPutCopies(t *task) bool {
+	targets := selectOwners(makeOwners(pass.clusterMap.GetCandidates(placement.GetGroup(t.Hash))), pass.isReachable)
+	return pass.haveSpareBytes(targets[:min(len(targets), placement.CopyCount)], minSpareBytesForPuts)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/coding"
 )
 
 const (
@@ -51,7 +52,7 @@ func (repairer *Repairer) HandleOffer(
 		return nil, err
 	}
 	usage, err := repairer.options.Store.GetUsage()
-	return &storagepb.OfferResponse{Stored: stored, AvailableBytes: uint64(usage.AvailableBytes)}, err
+	return coding.NewOfferResponse(stored, usage), err
 }
 
 // confirmCopies reports for each block whether the store has a copy that was

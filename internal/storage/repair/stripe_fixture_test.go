@@ -51,13 +51,24 @@ type codingNode struct {
 	// onDelete, if set, runs once, before the next deletion.
 	onDelete    atomic.Pointer[func()]
 	servedBytes atomic.Int64
+	// usedPercent, unless it is 0, replaces the usage of the store with that of a large disk.
+	usedPercent atomic.Int64
 }
 
-// observedStore reports deletions and reads of fragments to its node.
-type observedStore struct {
+type resizedStore struct {
 	*blockstore.Store
 	node *codingNode
 }
+
+func (s resizedStore) GetUsage() (blockstore.Usage, error) {
+	if usedPercent := s.node.usedPercent.Load(); usedPercent != 0 {
+		return blockstore.Usage{LiveBytes: usedPercent << 30, AvailableBytes: (100 - usedPercent) << 30}, nil
+	}
+	return s.Store.GetUsage()
+}
+
+// observedStore reports deletions and reads of fragments to its node.
+type observedStore struct{ resizedStore }
 
 func (s observedStore) Delete(hashes []block.Hash, condition func(blockstore.Info) bool) ([]blockstore.Info, error) {
 	if onDelete := s.node.onDelete.Swap(nil); onDelete != nil {
@@ -128,14 +139,15 @@ func guardHandler[Request, Response any](
 }
 
 func (node *codingNode) startServices(id ids.NodeID) {
-	store, logger, server := observedStore{node.store, node}, slog.New(slog.DiscardHandler), node.endpoint.Server
+	resized := resizedStore{node.store, node}
+	store, logger, server := observedStore{resized}, slog.New(slog.DiscardHandler), node.endpoint.Server
 	node.coder = coding.New(coding.Options{
 		NodeID: id, Store: store, Maps: node, Pool: node.endpoint.Pool, Throttle: throttle.New(1), Logger: logger,
 		GetCycle:  func() *controlpb.GCCycle { return &controlpb.GCCycle{Horizon: coldEpoch, ColdEpoch: coldEpoch} },
 		MarkDirty: func(groups ...placement.Group) { node.MarkDirty(groups...) }, OnDrop: func() {},
 	})
 	node.Repairer = New(Options{
-		NodeID: id, Store: node.store, Maps: node, Pool: node.endpoint.Pool, Throttle: throttle.New(1), Logger: logger,
+		NodeID: id, Store: resized, Maps: node, Pool: node.endpoint.Pool, Throttle: throttle.New(1), Logger: logger,
 		FindGarbage: func(context.Context, []blockstore.Info) (map[block.Hash]bool, error) { return node.garbage, nil },
 		Coder:       node.coder,
 	})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -28,22 +27,21 @@ func TestB5PutBetweenConfirmationAndDropKeepsTheCopy(t *testing.T) {
 func TestB5StampOfCodedBlockSurvivesOlderSweep(t *testing.T) {
 	cluster := newCodingCluster(t, 12)
 	cluster.convertAll()
-	stampBlock := func(epoch ids.Epoch) bool {
-		isStamped := []bool{false}
-		cluster.getCopyOwners()[0].coder.StampStripes(t.Context(), []block.Hash{coldBlock.Hash}, epoch, isStamped)
-		return isStamped[0]
-	}
-	require.True(t, stampBlock(youngStamp))
+	cluster.setUsedPercent(10)
+	require.True(t, cluster.stampBlock(youngStamp))
 	cluster.sweepWithoutMarks()
 	cluster.requireRecords(0, 11)
 
-	last := cluster.getStripe()[10]
-	last.isKilled.Store(true)
-	require.False(t, stampBlock(youngStamp+1))
-	last.isKilled.Store(false)
-	key := fragment.MakeKey(coldBlock.Hash, 10)
-	storagetest.FlipBit(t, last.disk, dataDirectory, key[:], 2*fragment.PrefixSize)
-	require.False(t, stampBlock(youngStamp+1))
+	// Neither an unreachable nor a corrupt fragment counts among the ten.
+	killed, corrupt := cluster.getCandidates()[5], cluster.getCandidates()[6]
+	killed.isKilled.Store(true)
+	corrupt.isKilled.Store(true)
+	require.False(t, cluster.stampBlock(youngStamp+1))
+	corrupt.isKilled.Store(false)
+	key := fragment.MakeKey(coldBlock.Hash, slices.Index(cluster.getStripe(), corrupt))
+	storagetest.FlipBit(t, corrupt.disk, dataDirectory, key[:], 2*fragment.PrefixSize)
+	corrupt.usedPercent.Store(100)
+	require.False(t, cluster.stampBlock(youngStamp+1))
 }
 
 func TestB5ReconversionRaisesTheStampsOfFragments(t *testing.T) {

@@ -128,8 +128,10 @@ type OfferResponse struct {
 	Stored []bool `protobuf:"varint,1,rep,packed,name=stored,proto3" json:"stored,omitempty"`
 	// The bytes that puts can still use.
 	AvailableBytes uint64 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From format 8: the bytes of the node's segments.
+	UsedBytes     uint64 `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OfferResponse) Reset() {
@@ -172,6 +174,13 @@ func (x *OfferResponse) GetStored() []bool {
 func (x *OfferResponse) GetAvailableBytes() uint64 {
 	if x != nil {
 		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *OfferResponse) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
 	}
 	return 0
 }
@@ -381,10 +390,12 @@ const file_storagepb_repair_proto_rawDesc = "" +
 	"\x06stamps\x18\x05 \x03(\x04R\x06stamps\x12\x18\n" +
 	"\aconfirm\x18\x06 \x01(\bR\aconfirm\x12\x1f\n" +
 	"\vis_fallback\x18\a \x01(\bR\n" +
-	"isFallback\"P\n" +
+	"isFallback\"o\n" +
 	"\rOfferResponse\x12\x16\n" +
 	"\x06stored\x18\x01 \x03(\bR\x06stored\x12'\n" +
-	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\"D\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x03 \x01(\x04R\tusedBytes\"D\n" +
 	"\x14RequestRepairRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x14\n" +
 	"\x05marks\x18\x02 \x03(\x06R\x05marks\"[\n" +

@@ -57,6 +57,7 @@ func (m *OfferResponse) CloneVT() *OfferResponse {
 	}
 	r := new(OfferResponse)
 	r.AvailableBytes = m.AvailableBytes
+	r.UsedBytes = m.UsedBytes
 	if rhs := m.Stored; rhs != nil {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
@@ -213,6 +214,9 @@ func (this *OfferResponse) EqualVT(that *OfferResponse) bool {
 		}
 	}
 	if this.AvailableBytes != that.AvailableBytes {
+		return false
+	}
+	if this.UsedBytes != that.UsedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -446,6 +450,11 @@ func (m *OfferResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedBytes))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.AvailableBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableBytes))
@@ -695,6 +704,9 @@ func (m *OfferResponse) SizeVT() (n int) {
 	}
 	if m.AvailableBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableBytes))
+	}
+	if m.UsedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1131,6 +1143,25 @@ func (m *OfferResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AvailableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedBytes", wireType)
+			}
+			m.UsedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -203,10 +203,12 @@ func (x *PutResponse) GetMapVersion() uint64 {
 type StampRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Concatenated hashes, at most MaxBatchCount.
-	Hashes        []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	MapVersion    uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	NodeId        uint32 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Hashes     []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Epoch      uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	MapVersion uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	NodeId     uint32 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// From format 8: ignore the node's copy, and stamp the stripe under the node's own map. One answer then suffices.
+	IsStripeOnly  bool `protobuf:"varint,5,opt,name=is_stripe_only,json=isStripeOnly,proto3" json:"is_stripe_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,10 +271,17 @@ func (x *StampRequest) GetNodeId() uint32 {
 	return 0
 }
 
+func (x *StampRequest) GetIsStripeOnly() bool {
+	if x != nil {
+		return x.IsStripeOnly
+	}
+	return false
+}
+
 type StampResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Per hash: whether the node has a verified copy whose durable stamp is at
-	// least the request's epoch.
+	// least the request's epoch, or has confirmed such a stripe.
 	Stamped       []bool `protobuf:"varint,1,rep,packed,name=stamped,proto3" json:"stamped,omitempty"`
 	MapVersion    uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1161,13 +1170,14 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\vPutResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\"v\n" +
+	"mapVersion\"\x9c\x01\n" +
 	"\fStampRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
 	"mapVersion\x12\x17\n" +
-	"\anode_id\x18\x04 \x01(\rR\x06nodeId\"J\n" +
+	"\anode_id\x18\x04 \x01(\rR\x06nodeId\x12$\n" +
+	"\x0eis_stripe_only\x18\x05 \x01(\bR\fisStripeOnly\"J\n" +
 	"\rStampResponse\x12\x18\n" +
 	"\astamped\x18\x01 \x03(\bR\astamped\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +

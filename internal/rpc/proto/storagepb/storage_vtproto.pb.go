@@ -69,6 +69,7 @@ func (m *StampRequest) CloneVT() *StampRequest {
 	r.Epoch = m.Epoch
 	r.MapVersion = m.MapVersion
 	r.NodeId = m.NodeId
+	r.IsStripeOnly = m.IsStripeOnly
 	if rhs := m.Hashes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -475,6 +476,9 @@ func (this *StampRequest) EqualVT(that *StampRequest) bool {
 		return false
 	}
 	if this.NodeId != that.NodeId {
+		return false
+	}
+	if this.IsStripeOnly != that.IsStripeOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -992,6 +996,16 @@ func (m *StampRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStripeOnly {
+		i--
+		if m.IsStripeOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.NodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeId))
@@ -1861,6 +1875,9 @@ func (m *StampRequest) SizeVT() (n int) {
 	if m.NodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeId))
 	}
+	if m.IsStripeOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2492,6 +2509,26 @@ func (m *StampRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStripeOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStripeOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

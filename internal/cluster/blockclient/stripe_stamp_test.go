@@ -1,0 +1,48 @@
+package blockclient
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fragment"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// startStripeCluster returns a cluster with format, in which fragmentCount owners of hash show their fragments.
+func startStripeCluster(t *testing.T, format version.Format, hash block.Hash, fragmentCount int) *fakeCluster {
+	cluster := newFakeCluster(t, placement.MinCodingNodeCount, longTimeout)
+	record := placementtest.AddNodes(cluster.record)
+	record.Coding, record.ClusterFormat = &controlpb.Coding{IsEnabled: true}, uint32(format)
+	cluster.publishMap(record)
+	cluster.cachedMap.Store(cluster.latestMap.Load())
+	stripe := cluster.GetMap().GetStripe(placement.GetGroup(hash))
+	for index, owner := range stripe[:fragmentCount] {
+		node := cluster.nodes[owner.ID-1]
+		node.update(func() { node.fragmentMask = 1 << index })
+	}
+	return cluster
+}
+
+func TestB1CheckCountsTenFragmentsAsThreeCopies(t *testing.T) {
+	_, whole := makeBlock(1, fragment.MinBlockLength)
+	for _, fragmentCount := range []int{9, 10, 11} {
+		cluster := startStripeCluster(t, version.Format8, whole.Hash, fragmentCount)
+		require.Equal(t, []bool{fragmentCount >= 10}, cluster.client.CheckCopies(t.Context(), []block.Hash{whole.Hash}),
+			"fragmentCount=%d", fragmentCount)
+	}
+}
+
+// The fake nodes refuse ordinary stamps and gets, so only the stamp of the stripe can succeed.
+func TestStampAsksOneHolderOfStripeBeforeItPutsCopies(t *testing.T) {
+	_, whole := makeBlock(1, fragment.MinBlockLength)
+	for _, format := range []version.Format{version.Format7, version.Format8} {
+		cluster := startStripeCluster(t, format, whole.Hash, fragment.Count)
+		err := cluster.client.Stamp(t.Context(), whole.Hash, whole.Length, 1)
+		require.Equal(t, format == version.Format8, err == nil, "format=%d: %v", format, err)
+	}
+}

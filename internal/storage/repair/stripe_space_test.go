@@ -1,0 +1,121 @@
+package repair
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fragment"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+)
+
+func (cluster *codingCluster) setUsedPercent(usedPercent int64) {
+	for _, node := range cluster.nodes {
+		node.usedPercent.Store(usedPercent)
+	}
+}
+
+func (cluster *codingCluster) stampBlock(epoch ids.Epoch) bool {
+	isStamped := []bool{false}
+	holder := cluster.getCopyOwners()[0]
+	holder.coder.StampStripes(cluster.t.Context(), []block.Hash{coldBlock.Hash}, epoch, isStamped)
+	return isStamped[0]
+}
+
+func (cluster *codingCluster) takeNodesOut(nodes ...*codingNode) {
+	for _, node := range nodes {
+		node.isKilled.Store(true)
+		cluster.setWeight(node, 0, cluster.nodes...)
+	}
+}
+
+// runLivePasses runs one pass on each live node, and returns how many copies and fragments those nodes then have.
+func (cluster *codingCluster) runLivePasses() (copyCount, fragmentCount int) {
+	live := slices.DeleteFunc(slices.Clone(cluster.nodes), func(node *codingNode) bool { return node.isKilled.Load() })
+	for _, node := range live {
+		node.runOnePass()
+	}
+	for _, node := range live {
+		if fragmentCount += bits.OnesCount32(node.getFragmentMask(coldBlock.Hash)); node.hasCopy() {
+			copyCount++
+		}
+	}
+	return copyCount, fragmentCount
+}
+
+func TestRepairMakesCopiesOfStripeOnlyIfAllOwnersHaveSpareSpace(t *testing.T) {
+	cluster := newCodingCluster(t, 12)
+	cluster.convertAll()
+	cluster.setUsedPercent(50)
+	cluster.takeNodesOut(cluster.getStripe()[:3]...)
+	fullest := cluster.getCopyOwners()[2]
+	fullest.usedPercent.Store(61)
+	copyCount, _ := cluster.runLivePasses()
+	require.Zero(t, copyCount)
+	require.Positive(t, fullest.GetStatus().DegradedCount)
+	cluster.requireTolerance(1, cluster.nodes)
+	fullest.usedPercent.Store(59)
+	copyCount, _ = cluster.runLivePasses()
+	require.Equal(t, 3, copyCount)
+}
+
+func TestMovedFragmentsOfShortStripeAreDroppedWithoutSpareSpace(t *testing.T) {
+	cluster := newCodingCluster(t, 12)
+	cluster.convertAll()
+	cluster.setUsedPercent(50)
+	cluster.takeNodesOut(cluster.getStripe()[:2]...)
+	_, fragmentCount := cluster.runLivePasses()
+	require.Greater(t, fragmentCount, fragment.Count, "the new stripe must reassign an index")
+	cluster.setUsedPercent(70)
+	_, fragmentCount = cluster.runLivePasses()
+	require.LessOrEqual(t, fragmentCount, fragment.Count)
+	cluster.requireTolerance(2, cluster.nodes)
+}
+
+func TestStampCountsTenFragmentsAndRepairReachesTheEleventh(t *testing.T) {
+	cluster := newCodingCluster(t, 12)
+	cluster.convertAll()
+	cluster.repairAll()
+	cluster.setUsedPercent(10)
+	absent := cluster.getCandidates()[5]
+	absent.isKilled.Store(true)
+	require.True(t, cluster.stampBlock(youngStamp))
+	cluster.sweepWithoutMarks()
+	cluster.requireRecords(0, 10)
+	absent.isKilled.Store(false)
+	cluster.repairAll()
+	cluster.sweepWithoutMarks()
+	cluster.requireRecords(0, 11)
+}
+
+func TestStampOfUnsafeStripeAsksForCopiesOnlyWithSpareSpace(t *testing.T) {
+	for killedCount := 2; killedCount <= 4; killedCount++ {
+		t.Run(fmt.Sprint(killedCount), func(t *testing.T) {
+			cluster := newCodingCluster(t, 12)
+			cluster.convertAll()
+			for _, node := range cluster.getCandidates()[5:][:killedCount] {
+				node.isKilled.Store(true)
+			}
+			cluster.setUsedPercent(50)
+			require.False(t, cluster.stampBlock(youngStamp))
+			cluster.setUsedPercent(60)
+			require.Equal(t, killedCount <= fragment.ParityCount, cluster.stampBlock(youngStamp))
+		})
+	}
+}
+
+func TestStampBuildsFragmentsThatRepairHasNotMoved(t *testing.T) {
+	cluster := newCodingCluster(t, 22)
+	cluster.convertAll()
+	cluster.setUsedPercent(10)
+	for _, node := range cluster.getCandidates()[5:] {
+		cluster.setWeight(node, 0, cluster.nodes...)
+	}
+	require.True(t, cluster.stampBlock(youngStamp))
+	cluster.sweepWithoutMarks()
+	cluster.requireRecords(0, 11)
+}
