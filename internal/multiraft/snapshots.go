@@ -41,6 +41,8 @@ type incomingSnapshot struct {
 	transferID, nextPageIndex uint64
 	// staged is nil between transfers.
 	staged *statestore.StagedSnapshot
+	// partialPayload has the payloads since the last one that ended with a complete value.
+	partialPayload []byte
 }
 
 func (s *snapshotService) initialize(host *Host) {
@@ -59,9 +61,14 @@ func (s *snapshotService) send(transfer *core.SnapshotTransfer) error {
 	defer reader.Close()
 	page, err := transfer.CreateFirstPage(reader.State)
 	var payload []byte
-	for ; err == nil && !page.IsLast; page.PageIndex++ {
-		if payload, page.IsLast, err = reader.ReadPage(payload[:0], snapshotPageBytes); err == nil {
-			err = s.sendPage(transfer.Address, page, payload)
+	for isLast := false; err == nil && !isLast; {
+		payload, isLast, err = reader.ReadPage(payload[:0], snapshotPageBytes)
+		unsent := payload
+		for page.IsPartial = true; err == nil && page.IsPartial; page.PageIndex++ {
+			length := min(len(unsent), rpc.MaxPayloadBytes)
+			page.IsPartial = length < len(unsent)
+			page.IsLast = isLast && !page.IsPartial
+			err, unsent = s.sendPage(transfer.Address, page, unsent[:length]), unsent[length:]
 		}
 	}
 	return err
@@ -93,6 +100,13 @@ func (s *snapshotService) receivePage(
 	defer incoming.Unlock()
 	if err := incoming.checkPage(s.host.store, group, state, page); err != nil {
 		return nil, nil, err
+	}
+	if page.IsPartial {
+		incoming.partialPayload = append(incoming.partialPayload, payload...)
+		return new(multiraftpb.SnapshotPageResponse), nil, nil
+	}
+	if incoming.partialPayload != nil {
+		payload, incoming.partialPayload = append(incoming.partialPayload, payload...), nil
 	}
 	staged := incoming.staged
 	if err = staged.AddPage(payload); err == nil && page.IsLast {
@@ -131,7 +145,7 @@ func (incoming *incomingSnapshot) checkPage(
 func (incoming *incomingSnapshot) discard() {
 	if incoming.staged != nil {
 		incoming.staged.Discard()
-		incoming.staged = nil
+		incoming.staged, incoming.partialPayload = nil, nil
 	}
 }
 

@@ -127,23 +127,29 @@ func (c *capture) logMarks(ctx context.Context) error {
 	return nil
 }
 
-// readPage returns the keys that follow afterKey. held must be closed.
-func (c *capture) readPage(afterKey []byte) (*backuppb.Page, error) {
+// readPage implements the call Read. held must be closed.
+func (c *capture) readPage(request *backuppb.ReadRequest) (*backuppb.Page, error) {
 	c.snapshotMu.RLock()
 	defer c.snapshotMu.RUnlock()
 	if c.snapshot == nil {
 		return nil, fserr.New(fserr.Conflict, "the snapshot of backup %016x was discarded", c.backup.Id)
 	}
 	start := c.makeKey(c.firstTag)
-	if len(afterKey) > 0 {
-		start = append(c.makeKey(afterKey...), 0)
+	if request.ValueOffset > 0 {
+		start = c.makeKey(request.AfterKey...)
+	} else if len(request.AfterKey) > 0 {
+		start = append(c.makeKey(request.AfterKey...), 0)
 	}
 	page, prefixLength, size := &backuppb.Page{ShardId: uint32(c.group.GetID())}, len(c.makeKey()), 0
 	addRecord := func(key, value []byte) (bool, error) {
+		value = value[min(request.ValueOffset, uint64(len(value))):]
+		if maxBytes := int(request.MaxValueBytes); maxBytes > 0 && len(value) > maxBytes {
+			value, page.IsPartial = value[:maxBytes], true
+		}
 		page.Keys = append(page.Keys, append([]byte{}, key[prefixLength:]...))
 		page.Values = append(page.Values, append([]byte{}, value...))
 		size += len(key) + len(value)
-		return size < pageBytes, nil
+		return size < pageBytes && !page.IsPartial && request.ValueOffset == 0, nil
 	}
 	if namespaceStart := c.makeKey(firstExportedTag); bytes.Compare(start, namespaceStart) < 0 {
 		if err := scanRange(c.holdsSnapshot, start, namespaceStart, addRecord); err != nil || len(page.Keys) > 0 {

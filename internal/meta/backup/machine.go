@@ -198,8 +198,14 @@ func (m *machine) applyRestoreStep(batch *pebble.Batch, step *backuppb.RestoreSt
 		err = batch.DeleteRange(m.makeKey(), m.makeKey(endTag), nil)
 	case *backuppb.RestoreStep_Write:
 		for index, key := range action.Write.Keys {
-			err = errors.Join(err, batch.Set(m.makeKey(key...), action.Write.Values[index], nil))
+			value := action.Write.Values[index]
+			if m.restore.ValuePrefix != nil {
+				value, m.restore.ValuePrefix = append(m.restore.ValuePrefix, value...), nil
+			}
+			err = errors.Join(err, batch.Set(m.makeKey(key...), value, nil))
 		}
+	case *backuppb.RestoreStep_ValuePrefix:
+		m.restore.ValuePrefix = append(m.restore.ValuePrefix, action.ValuePrefix...)
 	case *backuppb.RestoreStep_Load:
 		err = m.StateMachine.Load(batch)
 	case *backuppb.RestoreStep_Activate:

@@ -251,7 +251,7 @@ func (s *Service) readPage(_ context.Context, request *backuppb.ReadRequest, _ [
 		return nil, nil, fserr.New(fserr.Invalid, "backup %016x of shard %d is not held yet",
 			request.BackupId, request.ShardId)
 	}
-	page, err := current.readPage(request.AfterKey)
+	page, err := current.readPage(request)
 	if err == nil && len(page.Keys) == 0 {
 		current.cancel()
 	}

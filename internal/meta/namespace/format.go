@@ -20,6 +20,9 @@ func (m *Machine) EncodeCommand(command *shardpb.Command, timeNs int64) ([]byte,
 	if command.GetSplitShard() != nil {
 		command.FormatVersion = max(command.FormatVersion, uint32(version.Format7))
 	}
+	if len(command.GetSplitShard().GetImport().GetValuePrefix()) > 0 {
+		command.FormatVersion = max(command.FormatVersion, uint32(version.Format8))
+	}
 	command.TimeNs = timeNs
 	return command.MarshalVT()
 }

@@ -27,6 +27,8 @@ const (
 	maxReclaimItems = 1 << 15
 	// reclaimItemsPerEntry exceeds the work that a mutation causes: up to three items, which each pass two queues.
 	reclaimItemsPerEntry = 8
+	// maxReclaimBytes bounds, from Format8, the queue records that one Reclaim command merges into one record.
+	maxReclaimBytes = 1 << 20
 )
 
 // getReclaimLimit returns the number of items after which request stops at each queue. It grows with the entries that
@@ -120,12 +122,12 @@ func (e *execution) drainQueue(
 ) (uint64, error) {
 	records := e.makeQueueKey(q).getPrefixRange()
 	records.start = records.start.addNumber(head)
-	visitedCount := 0
+	visitedCount, visitedBytes := 0, 0
 	err := scanRecords(e.batch, records, func(k key, retirement *shardpb.RetirementRecord) error {
 		if retirement.Epoch >= e.shard.Fence || (retentionNs > 0 && e.now-retirement.TimeNs < retentionNs) {
 			return errStopScan
 		}
-		if visitedCount >= e.reclaimLimit {
+		if visitedCount >= e.reclaimLimit || visitedBytes >= maxReclaimBytes && e.isAtLeast(version.Format8) {
 			e.result.Reclaim.More = true
 			return errStopScan
 		}
@@ -134,7 +136,7 @@ func (e *execution) drainQueue(
 				return err
 			}
 		}
-		visitedCount += len(retirement.Items)
+		visitedCount, visitedBytes = visitedCount+len(retirement.Items), visitedBytes+retirement.SizeVT()
 		head = k.getNumber(len(k)-numberLength) + 1
 		return e.batch.Delete(k, nil)
 	})

@@ -25,6 +25,10 @@ func (e *execution) importKeys(request *shardpb.ImportRequest) error {
 	}
 	if err == nil && request.Sequence == state.NextSequence {
 		state.NextSequence, state.SourceRecord = request.Sequence+1, request.SourceRecord
+		state.ValuePrefix = append(state.ValuePrefix, request.ValuePrefix...)
+		if last := len(request.Values) - 1; last >= 0 && state.ValuePrefix != nil {
+			request.Values[last], state.ValuePrefix = append(state.ValuePrefix, request.Values[last]...), nil
+		}
 		err = errors.Join(e.writeImportedKeys(request), writeRecord(e.batch, e.makeKey(tableImport), state))
 	}
 	if e.result.MovedUsage = new(shardpb.MovedUsage); err == nil && request.SourceRecord != nil {

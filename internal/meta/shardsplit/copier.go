@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
@@ -74,6 +75,8 @@ type copier struct {
 	split     *shardpb.SourceSplit
 	prefix    []byte
 	changes   *changeSet
+	// allowsValuePrefixes means that all metadata nodes can apply ImportRequest.ValuePrefix.
+	allowsValuePrefixes bool
 	// nextKey is the lowest key that the scan has not reached.
 	nextKey []byte
 	// request is being filled, and has requestBytes.
@@ -89,6 +92,8 @@ func newCopier(options Options, split *shardpb.SourceSplit) *copier {
 		split: split, prefix: prefix, nextKey: prefix,
 		changes: &changeSet{split: split, keys: make(map[string]struct{})},
 		request: &shardpb.ImportRequest{Group: split.Target, Attempt: split.Attempt},
+
+		allowsValuePrefixes: options.Replica.GetFormat() >= version.Format8,
 	}
 }
 
@@ -179,6 +184,20 @@ func (c *copier) sendLastKeys(ctx context.Context, frozen *shardpb.ShardRecord) 
 
 func (c *copier) sendRequest(ctx context.Context) (*shardpb.MovedUsage, error) {
 	sent := c.request
+	// A value above pageBytes is the last of its request.
+	if last := len(sent.Values) - 1; last >= 0 && c.allowsValuePrefixes {
+		var prefixes [][]byte
+		prefixes, sent.Values[last] = statestore.SplitValue(sent.Values[last])
+		for _, prefix := range prefixes {
+			request := &shardpb.ImportRequest{
+				Group: sent.Group, Attempt: sent.Attempt, Sequence: sent.Sequence, ValuePrefix: prefix,
+			}
+			if _, err := c.cluster.Import(ctx, request); err != nil {
+				return nil, fmt.Errorf("copy part of a large record to shard %d: %w", sent.Group, err)
+			}
+			sent.Sequence++
+		}
+	}
 	c.request = &shardpb.ImportRequest{Group: sent.Group, Attempt: sent.Attempt, Sequence: sent.Sequence + 1}
 	c.copiedBytes, c.requestBytes = c.copiedBytes+uint64(c.requestBytes), 0
 	response, err := c.cluster.Import(ctx, sent)

@@ -16,6 +16,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 )
@@ -155,10 +156,7 @@ func (c *cut) writeFile(ctx context.Context, client *controlclient.Client, outpu
 	}
 	err = controlclient.RunOnShards(ctx, c.clusterMap.GetShards(), func(ctx context.Context, shard ids.GroupID) error {
 		for afterKey := []byte(nil); ; {
-			callCtx, cancel := rpc.WithStallTimeout(ctx, callTimeout)
-			request := &backuppb.ReadRequest{ShardId: uint32(shard), BackupId: c.backup.Id, AfterKey: afterKey}
-			page, _, err := backuppb.Read.Call(callCtx, client.Endpoint().Pool, c.addresses[shard-1], request, nil)
-			cancel()
+			page, err := c.readPage(ctx, client, shard, afterKey)
 			if err == nil {
 				err = file.writeMessage(page)
 			}
@@ -172,4 +170,31 @@ func (c *cut) writeFile(ctx context.Context, client *controlclient.Client, outpu
 		return err
 	}
 	return errors.Join(compressor.Close(), output.Sync())
+}
+
+// readPage returns the keys of shard that follow afterKey, with complete values.
+func (c *cut) readPage(
+	ctx context.Context, client *controlclient.Client, shard ids.GroupID, afterKey []byte,
+) (*backuppb.Page, error) {
+	readPart := func(afterKey []byte, valueOffset int) (*backuppb.Page, error) {
+		ctx, cancel := rpc.WithStallTimeout(ctx, callTimeout)
+		defer cancel()
+		page, _, err := backuppb.Read.Call(ctx, client.Endpoint().Pool, c.addresses[shard-1], &backuppb.ReadRequest{
+			ShardId: uint32(shard), BackupId: c.backup.Id, AfterKey: afterKey,
+			MaxValueBytes: statestore.MaxValuePartBytes, ValueOffset: uint64(valueOffset),
+		}, nil)
+		return page, err
+	}
+	page, err := readPart(afterKey, 0)
+	if err != nil {
+		return nil, err
+	}
+	for last := len(page.Keys) - 1; page.IsPartial; {
+		part, err := readPart(page.Keys[last], len(page.Values[last]))
+		if err != nil {
+			return nil, err
+		}
+		page.Values[last], page.IsPartial = append(page.Values[last], part.Values[0]...), part.IsPartial
+	}
+	return page, nil
 }

@@ -22,8 +22,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 )
 
-// maxHeaderBytes allows for millions of certificate records.
-const maxHeaderBytes = 256 << 20
+// maxMessageBytes binds both the writer and the reader. It allows for a header with millions of certificate records.
+const maxMessageBytes = 256 << 20
+
+var unmarshalOptions = protodelim.UnmarshalOptions{MaxSize: maxMessageBytes}
 
 // fileWriter is safe for concurrent use.
 type fileWriter struct {
@@ -32,6 +34,10 @@ type fileWriter struct {
 }
 
 func (w *fileWriter) writeMessage(message proto.Message) error {
+	if size := proto.Size(message); size > maxMessageBytes {
+		return fmt.Errorf("a message of the backup has %d bytes, and a restore accepts at most %d",
+			size, maxMessageBytes)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	_, err := protodelim.MarshalTo(w.compressor, message)
@@ -49,8 +55,7 @@ func openFile(input io.Reader) (*fileReader, error) {
 		return nil, fmt.Errorf("not a backup file: %w", err)
 	}
 	file := &fileReader{input: bufio.NewReader(decompressor), header: new(backuppb.FileHeader)}
-	options := protodelim.UnmarshalOptions{MaxSize: maxHeaderBytes}
-	if err := options.UnmarshalFrom(file.input, file.header); err != nil {
+	if err := unmarshalOptions.UnmarshalFrom(file.input, file.header); err != nil {
 		return nil, fmt.Errorf("read the header of the backup: %w", err)
 	}
 	if !version.Format(file.header.FormatVersion).IsSupported() {
@@ -73,7 +78,7 @@ func (r *fileReader) readPages(visit func(*backuppb.Page) error) error {
 	isEnded := make([]bool, r.getShardCount())
 	for {
 		page := new(backuppb.Page)
-		err := protodelim.UnmarshalFrom(r.input, page)
+		err := unmarshalOptions.UnmarshalFrom(r.input, page)
 		switch {
 		case errors.Is(err, io.EOF) && slices.Contains(isEnded, false):
 			return fmt.Errorf("the backup lacks the end of shard %d", slices.Index(isEnded, false)+1)

@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -61,11 +63,7 @@ func Restore(ctx context.Context, client *controlclient.Client, input io.Reader)
 		Action: &backuppb.RestoreStep_Clear{Clear: file.header.IndexOffset + indexOffsetStep},
 	})
 	if err == nil {
-		err = file.readDividedPages(layout, func(page *backuppb.Page) error {
-			return r.sendStep(ctx, ids.GroupID(page.ShardId), &backuppb.RestoreStep{
-				Action: &backuppb.RestoreStep_Write{Write: page},
-			})
-		})
+		err = file.readDividedPages(layout, func(page *backuppb.Page) error { return r.writePage(ctx, page) })
 	}
 	if err == nil {
 		err = r.sendToAllShards(ctx, &backuppb.RestoreStep{Action: &backuppb.RestoreStep_Load{Load: true}})
@@ -102,6 +100,31 @@ func checkDestination(
 			actual, file.header.FormatVersion)
 	}
 	return clusterMap.Record().Metadata, clusterMap.Record().CheckUnused()
+}
+
+// writePage sends each value that may exceed the limit of a log entry in parts, if the cluster accepts those.
+func (r *restorer) writePage(ctx context.Context, page *backuppb.Page) error {
+	acceptsParts := r.client.GetMap().Record().GetClusterVersion() >= version.Format8
+	write := &backuppb.Page{ShardId: page.ShardId}
+	steps := []*backuppb.RestoreStep{{Action: &backuppb.RestoreStep_Write{Write: write}}}
+	for index, value := range page.Values {
+		if prefixes, lastPart := statestore.SplitValue(value); len(prefixes) > 0 && acceptsParts {
+			for _, prefix := range prefixes {
+				steps = append(steps, &backuppb.RestoreStep{
+					Action: &backuppb.RestoreStep_ValuePrefix{ValuePrefix: prefix},
+				})
+			}
+			write, value = &backuppb.Page{ShardId: page.ShardId}, lastPart
+			steps = append(steps, &backuppb.RestoreStep{Action: &backuppb.RestoreStep_Write{Write: write}})
+		}
+		write.Keys, write.Values = append(write.Keys, page.Keys[index]), append(write.Values, value)
+	}
+	for _, step := range steps {
+		if err := r.sendStep(ctx, ids.GroupID(page.ShardId), step); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *restorer) sendStep(ctx context.Context, shard ids.GroupID, step *backuppb.RestoreStep) error {

@@ -311,7 +311,11 @@ type ReadRequest struct {
 	ShardId  uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	BackupId uint64                 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	// Exclusive; empty for the first page.
-	AfterKey      []byte `protobuf:"bytes,3,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	AfterKey []byte `protobuf:"bytes,3,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	// If not 0, a longer value is cut to this length, and ends its page.
+	MaxValueBytes uint32 `protobuf:"varint,4,opt,name=max_value_bytes,json=maxValueBytes,proto3" json:"max_value_bytes,omitempty"`
+	// If not 0, the page has only the value of after_key, from this offset.
+	ValueOffset   uint64 `protobuf:"varint,5,opt,name=value_offset,json=valueOffset,proto3" json:"value_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,13 +371,29 @@ func (x *ReadRequest) GetAfterKey() []byte {
 	return nil
 }
 
+func (x *ReadRequest) GetMaxValueBytes() uint32 {
+	if x != nil {
+		return x.MaxValueBytes
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetValueOffset() uint64 {
+	if x != nil {
+		return x.ValueOffset
+	}
+	return 0
+}
+
 // Page is a range of a shard's keys, without the group's prefix. It is empty at
 // the end of the shard.
 type Page struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte               `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Keys    [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values  [][]byte               `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	// Only in the response to a ReadRequest with max_value_bytes: the last value was cut.
+	IsPartial     bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +447,13 @@ func (x *Page) GetValues() [][]byte {
 		return x.Values
 	}
 	return nil
+}
+
+func (x *Page) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
 }
 
 type ListRequest struct {
@@ -719,6 +746,7 @@ type RestoreStep struct {
 	//	*RestoreStep_Write
 	//	*RestoreStep_Load
 	//	*RestoreStep_Activate
+	//	*RestoreStep_ValuePrefix
 	Action isRestoreStep_Action `protobuf_oneof:"action"`
 	// The backup that is being restored.
 	BackupId uint64 `protobuf:"fixed64,8,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
@@ -822,6 +850,15 @@ func (x *RestoreStep) GetActivate() bool {
 	return false
 }
 
+func (x *RestoreStep) GetValuePrefix() []byte {
+	if x != nil {
+		if x, ok := x.Action.(*RestoreStep_ValuePrefix); ok {
+			return x.ValuePrefix
+		}
+	}
+	return nil
+}
+
 func (x *RestoreStep) GetBackupId() uint64 {
 	if x != nil {
 		return x.BackupId
@@ -859,6 +896,11 @@ type RestoreStep_Activate struct {
 	Activate bool `protobuf:"varint,7,opt,name=activate,proto3,oneof"`
 }
 
+type RestoreStep_ValuePrefix struct {
+	// Format 8: appended to RestoreState.value_prefix.
+	ValuePrefix []byte `protobuf:"bytes,10,opt,name=value_prefix,json=valuePrefix,proto3,oneof"`
+}
+
 func (*RestoreStep_Clear) isRestoreStep_Action() {}
 
 func (*RestoreStep_Write) isRestoreStep_Action() {}
@@ -866,6 +908,8 @@ func (*RestoreStep_Write) isRestoreStep_Action() {}
 func (*RestoreStep_Load) isRestoreStep_Action() {}
 
 func (*RestoreStep_Activate) isRestoreStep_Action() {}
+
+func (*RestoreStep_ValuePrefix) isRestoreStep_Action() {}
 
 type RestoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -912,7 +956,9 @@ type RestoreState struct {
 	// Added to each log index. Stored records contain indexes of the old log.
 	IndexOffset uint64 `protobuf:"varint,4,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
 	// The shard refuses the steps of earlier attempts.
-	Attempt       uint64 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt uint64 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Format 8: the start of the first value of the next write, if that value exceeds the limit of a log entry.
+	ValuePrefix   []byte `protobuf:"bytes,6,opt,name=value_prefix,json=valuePrefix,proto3" json:"value_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,6 +1026,13 @@ func (x *RestoreState) GetAttempt() uint64 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *RestoreState) GetValuePrefix() []byte {
+	if x != nil {
+		return x.ValuePrefix
+	}
+	return nil
 }
 
 // Command is a log entry of a shard, after a leading zero byte.
@@ -1298,15 +1351,19 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\"J\n" +
 	"\fHoldResponse\x12\x17\n" +
 	"\ais_done\x18\x01 \x01(\bR\x06isDone\x12!\n" +
-	"\findex_offset\x18\x02 \x01(\x04R\vindexOffset\"b\n" +
+	"\findex_offset\x18\x02 \x01(\x04R\vindexOffset\"\xad\x01\n" +
 	"\vReadRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12\x1b\n" +
-	"\tafter_key\x18\x03 \x01(\fR\bafterKey\"M\n" +
+	"\tafter_key\x18\x03 \x01(\fR\bafterKey\x12&\n" +
+	"\x0fmax_value_bytes\x18\x04 \x01(\rR\rmaxValueBytes\x12!\n" +
+	"\fvalue_offset\x18\x05 \x01(\x04R\vvalueOffset\"l\n" +
 	"\x04Page\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x03 \x03(\fR\x06values\"(\n" +
+	"\x06values\x18\x03 \x03(\fR\x06values\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x04 \x01(\bR\tisPartial\"(\n" +
 	"\vListRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\"?\n" +
 	"\fListResponse\x12/\n" +
@@ -1319,7 +1376,7 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\x0eConfirmRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\"\x11\n" +
-	"\x0fConfirmResponse\"\x9d\x02\n" +
+	"\x0fConfirmResponse\"\xc2\x02\n" +
 	"\vRestoreStep\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1328,18 +1385,21 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\x05clear\x18\x04 \x01(\x04H\x00R\x05clear\x12+\n" +
 	"\x05write\x18\x05 \x01(\v2\x13.vulcan.backup.PageH\x00R\x05write\x12\x14\n" +
 	"\x04load\x18\x06 \x01(\bH\x00R\x04load\x12\x1c\n" +
-	"\bactivate\x18\a \x01(\bH\x00R\bactivate\x12\x1b\n" +
+	"\bactivate\x18\a \x01(\bH\x00R\bactivate\x12#\n" +
+	"\fvalue_prefix\x18\n" +
+	" \x01(\fH\x00R\vvaluePrefix\x12\x1b\n" +
 	"\tbackup_id\x18\b \x01(\x06R\bbackupId\x12\x18\n" +
 	"\aattempt\x18\t \x01(\x04R\aattemptB\b\n" +
 	"\x06action\"\x11\n" +
-	"\x0fRestoreResponse\"\xb2\x01\n" +
+	"\x0fRestoreResponse\"\xd5\x01\n" +
 	"\fRestoreState\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12!\n" +
 	"\fis_importing\x18\x03 \x01(\bR\visImporting\x12!\n" +
 	"\findex_offset\x18\x04 \x01(\x04R\vindexOffset\x12\x18\n" +
-	"\aattempt\x18\x05 \x01(\x04R\aattempt\"\xab\x02\n" +
+	"\aattempt\x18\x05 \x01(\x04R\aattempt\x12!\n" +
+	"\fvalue_prefix\x18\x06 \x01(\fR\vvaluePrefix\"\xab\x02\n" +
 	"\aCommand\x127\n" +
 	"\tadd_marks\x18\x01 \x01(\v2\x18.vulcan.backup.MarkChunkH\x00R\baddMarks\x12\x1a\n" +
 	"\arelease\x18\x02 \x01(\x06H\x00R\arelease\x126\n" +
@@ -1426,6 +1486,7 @@ func file_backuppb_backup_proto_init() {
 		(*RestoreStep_Write)(nil),
 		(*RestoreStep_Load)(nil),
 		(*RestoreStep_Activate)(nil),
+		(*RestoreStep_ValuePrefix)(nil),
 	}
 	file_backuppb_backup_proto_msgTypes[16].OneofWrappers = []any{
 		(*Command_AddMarks)(nil),

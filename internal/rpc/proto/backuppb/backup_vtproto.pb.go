@@ -120,6 +120,8 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r := new(ReadRequest)
 	r.ShardId = m.ShardId
 	r.BackupId = m.BackupId
+	r.MaxValueBytes = m.MaxValueBytes
+	r.ValueOffset = m.ValueOffset
 	if rhs := m.AfterKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -142,6 +144,7 @@ func (m *Page) CloneVT() *Page {
 	}
 	r := new(Page)
 	r.ShardId = m.ShardId
+	r.IsPartial = m.IsPartial
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -340,6 +343,19 @@ func (m *RestoreStep_Activate) CloneVT() isRestoreStep_Action {
 	return r
 }
 
+func (m *RestoreStep_ValuePrefix) CloneVT() isRestoreStep_Action {
+	if m == nil {
+		return (*RestoreStep_ValuePrefix)(nil)
+	}
+	r := new(RestoreStep_ValuePrefix)
+	if rhs := m.ValuePrefix; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ValuePrefix = tmpBytes
+	}
+	return r
+}
+
 func (m *RestoreResponse) CloneVT() *RestoreResponse {
 	if m == nil {
 		return (*RestoreResponse)(nil)
@@ -366,6 +382,11 @@ func (m *RestoreState) CloneVT() *RestoreState {
 	r.IsImporting = m.IsImporting
 	r.IndexOffset = m.IndexOffset
 	r.Attempt = m.Attempt
+	if rhs := m.ValuePrefix; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ValuePrefix = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -629,6 +650,12 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if string(this.AfterKey) != string(that.AfterKey) {
 		return false
 	}
+	if this.MaxValueBytes != that.MaxValueBytes {
+		return false
+	}
+	if this.ValueOffset != that.ValueOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -665,6 +692,9 @@ func (this *Page) EqualVT(that *Page) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.IsPartial != that.IsPartial {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -926,6 +956,23 @@ func (this *RestoreStep_Activate) EqualVT(thatIface isRestoreStep_Action) bool {
 	return true
 }
 
+func (this *RestoreStep_ValuePrefix) EqualVT(thatIface isRestoreStep_Action) bool {
+	that, ok := thatIface.(*RestoreStep_ValuePrefix)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if string(this.ValuePrefix) != string(that.ValuePrefix) {
+		return false
+	}
+	return true
+}
+
 func (this *RestoreResponse) EqualVT(that *RestoreResponse) bool {
 	if this == that {
 		return true
@@ -961,6 +1008,9 @@ func (this *RestoreState) EqualVT(that *RestoreState) bool {
 		return false
 	}
 	if this.Attempt != that.Attempt {
+		return false
+	}
+	if string(this.ValuePrefix) != string(that.ValuePrefix) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1468,6 +1518,16 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ValueOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueOffset))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.MaxValueBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxValueBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.AfterKey) > 0 {
 		i -= len(m.AfterKey)
 		copy(dAtA[i:], m.AfterKey)
@@ -1518,6 +1578,16 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPartial {
+		i--
+		if m.IsPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Values) > 0 {
 		for iNdEx := len(m.Values) - 1; iNdEx >= 0; iNdEx-- {
@@ -1926,6 +1996,20 @@ func (m *RestoreStep_Activate) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0x38
 	return len(dAtA) - i, nil
 }
+func (m *RestoreStep_ValuePrefix) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RestoreStep_ValuePrefix) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.ValuePrefix)
+	copy(dAtA[i:], m.ValuePrefix)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ValuePrefix)))
+	i--
+	dAtA[i] = 0x52
+	return len(dAtA) - i, nil
+}
 func (m *RestoreResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1988,6 +2072,13 @@ func (m *RestoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ValuePrefix) > 0 {
+		i -= len(m.ValuePrefix)
+		copy(dAtA[i:], m.ValuePrefix)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ValuePrefix)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.Attempt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attempt))
@@ -2397,6 +2488,12 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxValueBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxValueBytes))
+	}
+	if m.ValueOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValueOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2421,6 +2518,9 @@ func (m *Page) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsPartial {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2577,6 +2677,16 @@ func (m *RestoreStep_Activate) SizeVT() (n int) {
 	n += 2
 	return n
 }
+func (m *RestoreStep_ValuePrefix) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ValuePrefix)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *RestoreResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2607,6 +2717,10 @@ func (m *RestoreState) SizeVT() (n int) {
 	}
 	if m.Attempt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attempt))
+	}
+	l = len(m.ValuePrefix)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3303,6 +3417,44 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				m.AfterKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxValueBytes", wireType)
+			}
+			m.MaxValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueOffset", wireType)
+			}
+			m.ValueOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3437,6 +3589,26 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 			m.Values = append(m.Values, make([]byte, postIndex-iNdEx))
 			copy(m.Values[len(m.Values)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4105,6 +4277,39 @@ func (m *RestoreStep) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValuePrefix", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Action = &RestoreStep_ValuePrefix{ValuePrefix: v}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4294,6 +4499,40 @@ func (m *RestoreState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValuePrefix", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ValuePrefix = append(m.ValuePrefix[:0], dAtA[iNdEx:postIndex]...)
+			if m.ValuePrefix == nil {
+				m.ValuePrefix = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

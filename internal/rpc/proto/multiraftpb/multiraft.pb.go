@@ -1686,6 +1686,8 @@ type SnapshotPage struct {
 	TransferId    uint64         `protobuf:"fixed64,3,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	PageIndex     uint64         `protobuf:"varint,4,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
 	IsLast        bool           `protobuf:"varint,5,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// The payload ends inside a value, which exceeds the limit of a call. The next payload continues it.
+	IsPartial     bool `protobuf:"varint,6,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1751,6 +1753,13 @@ func (x *SnapshotPage) GetPageIndex() uint64 {
 func (x *SnapshotPage) GetIsLast() bool {
 	if x != nil {
 		return x.IsLast
+	}
+	return false
+}
+
+func (x *SnapshotPage) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
 	}
 	return false
 }
@@ -2459,7 +2468,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	" \x01(\v2\x17.multiraftpb.ProbeReplyR\n" +
 	"probeReply\x129\n" +
 	"\fread_queries\x18\v \x03(\v2\x16.multiraftpb.ReadRoundR\vreadQueries\x12E\n" +
-	"\x12read_confirmations\x18\f \x03(\v2\x16.multiraftpb.ReadRoundR\x11readConfirmations\"\xdc\x01\n" +
+	"\x12read_confirmations\x18\f \x03(\v2\x16.multiraftpb.ReadRoundR\x11readConfirmations\"\xfb\x01\n" +
 	"\fSnapshotPage\x121\n" +
 	"\benvelope\x18\x01 \x01(\v2\x15.multiraftpb.EnvelopeR\benvelope\x12@\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x1a.multiraftpb.ConfigurationR\rconfiguration\x12\x1f\n" +
@@ -2467,7 +2476,9 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"transferId\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x04 \x01(\x04R\tpageIndex\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLast\"\x16\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"\x16\n" +
 	"\x14SnapshotPageResponse\"o\n" +
 	"\n" +
 	"ReadQuorum\x12\x12\n" +

@@ -565,6 +565,7 @@ func (m *SnapshotPage) CloneVT() *SnapshotPage {
 	r.TransferId = m.TransferId
 	r.PageIndex = m.PageIndex
 	r.IsLast = m.IsLast
+	r.IsPartial = m.IsPartial
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1686,6 +1687,9 @@ func (this *SnapshotPage) EqualVT(that *SnapshotPage) bool {
 		return false
 	}
 	if this.IsLast != that.IsLast {
+		return false
+	}
+	if this.IsPartial != that.IsPartial {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3476,6 +3480,16 @@ func (m *SnapshotPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPartial {
+		i--
+		if m.IsPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsLast {
 		i--
 		if m.IsLast {
@@ -4604,6 +4618,9 @@ func (m *SnapshotPage) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PageIndex))
 	}
 	if m.IsLast {
+		n += 2
+	}
+	if m.IsPartial {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -8667,6 +8684,26 @@ func (m *SnapshotPage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLast = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -215,7 +215,9 @@ type ImportRequest struct {
 	Values      [][]byte `protobuf:"bytes,5,rep,name=values,proto3" json:"values,omitempty"`
 	DeletedKeys [][]byte `protobuf:"bytes,6,rep,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
 	// The record of the frozen source. It is set in the last request only.
-	SourceRecord  *ShardRecord `protobuf:"bytes,7,opt,name=source_record,json=sourceRecord,proto3" json:"source_record,omitempty"`
+	SourceRecord *ShardRecord `protobuf:"bytes,7,opt,name=source_record,json=sourceRecord,proto3" json:"source_record,omitempty"`
+	// Format 8: appended to ImportState.value_prefix. The request has no keys.
+	ValuePrefix   []byte `protobuf:"bytes,8,opt,name=value_prefix,json=valuePrefix,proto3" json:"value_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,12 +301,21 @@ func (x *ImportRequest) GetSourceRecord() *ShardRecord {
 	return nil
 }
 
+func (x *ImportRequest) GetValuePrefix() []byte {
+	if x != nil {
+		return x.ValuePrefix
+	}
+	return nil
+}
+
 // ImportState is stored by a target until it serves.
 type ImportState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	NextSequence  uint64                 `protobuf:"varint,2,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
-	SourceRecord  *ShardRecord           `protobuf:"bytes,3,opt,name=source_record,json=sourceRecord,proto3" json:"source_record,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Attempt      uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	NextSequence uint64                 `protobuf:"varint,2,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	SourceRecord *ShardRecord           `protobuf:"bytes,3,opt,name=source_record,json=sourceRecord,proto3" json:"source_record,omitempty"`
+	// Format 8: the start of the last value of the next request with keys, if that exceeds the limit of a log entry.
+	ValuePrefix   []byte `protobuf:"bytes,4,opt,name=value_prefix,json=valuePrefix,proto3" json:"value_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +367,13 @@ func (x *ImportState) GetNextSequence() uint64 {
 func (x *ImportState) GetSourceRecord() *ShardRecord {
 	if x != nil {
 		return x.SourceRecord
+	}
+	return nil
+}
+
+func (x *ImportState) GetValuePrefix() []byte {
+	if x != nil {
+		return x.ValuePrefix
 	}
 	return nil
 }
@@ -420,7 +438,7 @@ const file_shardpb_shard_split_proto_rawDesc = "" +
 	"\x06finish\x18\x06 \x01(\bH\x00R\x06finish\x125\n" +
 	"\x06import\x18\a \x01(\v2\x1b.vulcan.shard.ImportRequestH\x00R\x06import\x12\x16\n" +
 	"\x05prune\x18\b \x01(\bH\x00R\x05pruneB\x06\n" +
-	"\x04step\"\xea\x01\n" +
+	"\x04step\"\x8d\x02\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x1a\n" +
@@ -428,11 +446,13 @@ const file_shardpb_shard_split_proto_rawDesc = "" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12!\n" +
 	"\fdeleted_keys\x18\x06 \x03(\fR\vdeletedKeys\x12>\n" +
-	"\rsource_record\x18\a \x01(\v2\x19.vulcan.shard.ShardRecordR\fsourceRecord\"\x8c\x01\n" +
+	"\rsource_record\x18\a \x01(\v2\x19.vulcan.shard.ShardRecordR\fsourceRecord\x12!\n" +
+	"\fvalue_prefix\x18\b \x01(\fR\vvaluePrefix\"\xaf\x01\n" +
 	"\vImportState\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12>\n" +
-	"\rsource_record\x18\x03 \x01(\v2\x19.vulcan.shard.ShardRecordR\fsourceRecord\"=\n" +
+	"\rsource_record\x18\x03 \x01(\v2\x19.vulcan.shard.ShardRecordR\fsourceRecord\x12!\n" +
+	"\fvalue_prefix\x18\x04 \x01(\fR\vvaluePrefix\"=\n" +
 	"\n" +
 	"MovedUsage\x12/\n" +
 	"\x06quotas\x18\x01 \x03(\v2\x17.vulcan.namespace.QuotaR\x06quotasB8Z6github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpbb\x06proto3"
