@@ -161,13 +161,13 @@ func (n *Node) updateMembers(ctx context.Context) error {
 	defer cancel()
 	layout := current.Record().Metadata
 	var err error
-	for id, plan := range layout.Groups {
-		group := n.host.GetGroup(ids.GroupID(id))
-		if group == nil || !group.GetStatus().IsLeader {
+	for _, group := range n.host.ListGroups() {
+		planned := layout.ListPlannedMembers(uint32(group.GetID()))
+		if planned == nil || !group.GetStatus().IsLeader {
 			continue
 		}
-		members := make([]multiraft.Member, len(plan.NodeIds))
-		for index, node := range plan.NodeIds {
+		members := make([]multiraft.Member, len(planned))
+		for index, node := range planned {
 			members[index] = multiraft.Member{Node: ids.NodeID(node), Address: layout.FindNode(node).GetAddress()}
 		}
 		if status := group.GetStatus(); status.MembersVersion < layout.ChangedVersion &&

@@ -296,6 +296,10 @@ func (r shardRouter) GetClusterVersion() version.Format {
 	return r.client.GetMap().Record().GetClusterVersion()
 }
 
+func (r shardRouter) IsCreatedBySplit(shard ids.GroupID) bool {
+	return int(shard) > r.client.GetMap().Record().Metadata.CountShardsAt(0)
+}
+
 func (r shardRouter) IsImpaired(address string) bool { return r.client.IsImpaired(address) }
 
 func (r shardRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {

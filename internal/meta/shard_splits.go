@@ -38,8 +38,7 @@ func (c splitCluster) CheckCommit(ctx context.Context) error {
 	return err
 }
 
-func (c splitCluster) CommitSplit(ctx context.Context, target ids.GroupID) error {
-	request := &controlpb.CommitSplitRequest{Target: uint32(target)}
+func (c splitCluster) CommitSplit(ctx context.Context, request *controlpb.CommitSplitRequest) error {
 	_, err := controlclient.Call(ctx, c.client, controlpb.CommitSplit, request)
 	return err
 }

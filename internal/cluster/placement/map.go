@@ -269,14 +269,8 @@ func (m *Map) GetShards() []ids.GroupID {
 // may be on another node, to which the listed ones redirect.
 func (m *Map) GetReplicaAddresses(group ids.GroupID) []string {
 	metadata := m.record.Metadata
-	var nodeIDs []uint32
-	if int(group) < len(metadata.Groups) {
-		nodeIDs = metadata.Groups[group].NodeIds
-	} else if uint32(group) == metadata.Split.GetTarget() {
-		nodeIDs = metadata.Split.NodeIds
-	}
 	var addresses []string
-	for _, id := range nodeIDs {
+	for _, id := range metadata.ListPlannedMembers(uint32(group)) {
 		if node := metadata.FindNode(id); node != nil {
 			addresses = append(addresses, node.Address)
 		}

@@ -33,7 +33,7 @@ func (l *leader) commitSplit(
 	ctx context.Context, request *controlpb.CommitSplitRequest,
 ) (*controlpb.CommitSplitResponse, error) {
 	return &controlpb.CommitSplitResponse{}, l.editMap(ctx, func(editor *membership.Editor) error {
-		return editor.CommitSplit(request.Target)
+		return editor.CommitSplit(request)
 	})
 }
 

@@ -87,6 +87,9 @@ func (e *execution) executeSplitStep(command *shardpb.SplitCommand) error {
 		}
 		return e.updateShard(func(shard *shardpb.ShardRecord) {
 			shard.Split.IsPrepared, shard.Split.MovedUsage = true, step.Prepare.GetQuotas()
+			if e.isAtLeast(version.Format8) {
+				shard.Split.TargetGeneration = step.Prepare.GetTargetGeneration()
+			}
 		})
 	case *shardpb.SplitCommand_Abort:
 		if split.IsPrepared {

@@ -240,6 +240,8 @@ func (p peers) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	return p.GetShard(ids.MakeInode(slot, 1)).Group
 }
 
+func (peers) IsCreatedBySplit(ids.GroupID) bool { return false }
+
 func (p peers) GetClusterVersion() version.Format {
 	return p.initialFormat
 }

@@ -40,6 +40,8 @@ type Router interface {
 	CountShards() int
 	// GetClusterVersion returns the format with which a new shard starts.
 	GetClusterVersion() version.Format
+	// IsCreatedBySplit is valid for a shard to which GetSlotGroup has assigned a slot.
+	IsCreatedBySplit(shard ids.GroupID) bool
 	// GetReplicaAddresses returns the addresses of a group's replicas.
 	GetReplicaAddresses(group ids.GroupID) []string
 	// IsImpaired reports whether the node at address is giving up its leaderships.

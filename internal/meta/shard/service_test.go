@@ -40,6 +40,8 @@ type staticRouter struct {
 
 func (staticRouter) GetClusterVersion() version.Format { return version.NewestFormat }
 
+func (staticRouter) IsCreatedBySplit(ids.GroupID) bool { return false }
+
 func (staticRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	return ids.GroupID(slot%shardCount + 1)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/shardsplit"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -61,5 +62,10 @@ func (s *Service) importKeys(ctx context.Context, request *shardpb.ImportRequest
 	if err != nil {
 		return nil, err
 	}
-	return shardsplit.ImportKeys(ctx, r.NewTermLog(r.group, 0, s.options.Endpoint.Clock.Now), request)
+	generation := multiraft.GetGeneration(r.group.GetStatus().Term)
+	response, err := shardsplit.ImportKeys(ctx, r.NewTermLog(r.group, 0, s.options.Endpoint.Clock.Now), request)
+	if err == nil {
+		response.TargetGeneration = generation
+	}
+	return response, err
 }

@@ -30,6 +30,8 @@ type ClusterMap interface {
 	// GetSlotGroup returns ids.ControlGroup for every slot until the whole map is known.
 	GetSlotGroup(slot ids.Slot) ids.GroupID
 	GetClusterVersion() version.Format
+	// IsCreatedBySplit is valid for a shard to which GetSlotGroup has assigned a slot.
+	IsCreatedBySplit(shard ids.GroupID) bool
 }
 
 // Options configures a Leader.
@@ -126,6 +128,11 @@ func (l *Leader) initializeShard(ctx context.Context, cluster ClusterMap) error 
 		bitmap := shardpb.MakeSlotBitmap(func(slot ids.Slot) bool { return getSlotGroup(slot) == l.replica.group })
 		if !slices.ContainsFunc(bitmap, func(bits byte) bool { return bits != 0 }) {
 			return fserr.New(fserr.Unavailable, "the split that creates the shard is not committed")
+		}
+		// A target takes its slots from its import. If a lost disk has undone that, it must claim none, so that
+		// the recovery and GC stop instead of treating the files of those slots as deleted.
+		if cluster.IsCreatedBySplit(l.replica.group) {
+			clear(bitmap)
 		}
 		if _, err := l.Propose(ctx, shardpb.MakeInitialize(bitmap, cluster.GetClusterVersion())); err != nil {
 			return err

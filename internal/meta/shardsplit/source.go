@@ -47,7 +47,7 @@ type Cluster interface {
 	GetSplit() *controlpb.ShardSplit
 	// CheckCommit fails if CommitSplit would probably fail now, and so prolong a freeze.
 	CheckCommit(ctx context.Context) error
-	CommitSplit(ctx context.Context, target ids.GroupID) error
+	CommitSplit(ctx context.Context, request *controlpb.CommitSplitRequest) error
 	Import(ctx context.Context, request *shardpb.ImportRequest) (*shardpb.MovedUsage, error)
 }
 
@@ -108,7 +108,8 @@ func (s *Source) runNextStep(ctx context.Context) (isIdle bool, err error) {
 	command := &shardpb.SplitCommand{Attempt: shard.GetSplit().GetAttempt()}
 	switch split := shard.GetSplit(); {
 	case split.GetIsPrepared():
-		if err := s.options.Cluster.CommitSplit(ctx, ids.GroupID(split.Target)); err != nil {
+		request := &controlpb.CommitSplitRequest{Target: split.Target, TargetGeneration: split.TargetGeneration}
+		if err := s.options.Cluster.CommitSplit(ctx, request); err != nil {
 			return false, fmt.Errorf("commit the split: %w", err)
 		}
 		s.options.Logger.Info("split the shard", "target", split.Target)

@@ -289,6 +289,10 @@ func (m *metadata) getSlotGroupOn(machine string, slot ids.Slot) ids.GroupID {
 
 func (m *metadata) GetClusterVersion() version.Format { return version.NewestFormat }
 
+func (m *metadata) IsCreatedBySplit(shard ids.GroupID) bool {
+	return m.growth != nil && int(shard) > m.growth.getLatestLayout().CountShardsAt(0)
+}
+
 func (m *metadata) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
 	request = request.CloneVT()
 	return callPeer(m, ids.GroupID(request.Group), func(l *shardLeader) (*shardpb.PrepareResponse, error) {

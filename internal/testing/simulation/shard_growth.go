@@ -209,8 +209,8 @@ func (g *shardGrowth) CheckCommit(context.Context) error {
 	return g.editMap(func(*membership.Editor) error { return nil })
 }
 
-func (g *shardGrowth) CommitSplit(_ context.Context, target ids.GroupID) error {
-	return g.editMap(func(editor *membership.Editor) error { return editor.CommitSplit(uint32(target)) })
+func (g *shardGrowth) CommitSplit(_ context.Context, request *controlpb.CommitSplitRequest) error {
+	return g.editMap(func(editor *membership.Editor) error { return editor.CommitSplit(request) })
 }
 
 func (g *shardGrowth) Import(ctx context.Context, request *shardpb.ImportRequest) (*shardpb.MovedUsage, error) {

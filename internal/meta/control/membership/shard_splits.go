@@ -57,11 +57,10 @@ func ChooseSplitSource(layout *controlpb.MetadataLayout, inodeCounts []int64) id
 // fails for a node that cannot take a replica now.
 func (e *Editor) BeginSplit(source ids.GroupID, getDiskID func(nodeID uint32) (uint64, error)) error {
 	layout := e.Next.Metadata
-	members := layout.Groups[source].NodeIds
 	split := &controlpb.ShardSplit{
 		Source: uint32(source), Target: uint32(len(layout.Groups)), SlotBitmap: chooseMovedSlots(layout, source),
-		NodeIds: slices.Concat(members[1:], members[:1]),
 	}
+	split.NodeIds = (&controlpb.MetadataLayout{Groups: layout.Groups, Split: split}).ListPlannedMembers(split.Target)
 	for _, id := range split.NodeIds {
 		diskID, err := getDiskID(id)
 		if err != nil {
@@ -90,8 +89,9 @@ func chooseMovedSlots(layout *controlpb.MetadataLayout, source ids.GroupID) []by
 	})
 }
 
-// CommitSplit gives the planned slots to target, unless it has them.
-func (e *Editor) CommitSplit(target uint32) error {
+// CommitSplit gives the planned slots to the target, unless it has them.
+func (e *Editor) CommitSplit(request *controlpb.CommitSplitRequest) error {
+	target := request.Target
 	if int(target) <= e.Next.Metadata.CountShards() {
 		return nil
 	}
@@ -104,7 +104,12 @@ func (e *Editor) CommitSplit(target uint32) error {
 			layout.SlotShards[slot] = target
 		}
 	}
-	created := &controlpb.RaftGroup{NodeIds: layout.Split.NodeIds, CreatedVersion: e.Next.Version}
+	created := &controlpb.RaftGroup{NodeIds: layout.ListPlannedMembers(target), CreatedVersion: e.Next.Version}
 	layout.Groups, layout.Split = append(layout.Groups, created), nil
+	if request.TargetGeneration > 0 {
+		generations := make([]uint64, len(layout.Groups))
+		copy(generations, layout.RecoveredGenerations)
+		generations[target], layout.RecoveredGenerations = request.TargetGeneration, generations
+	}
 	return nil
 }

@@ -19,9 +19,9 @@ func TestDoublingKeepsShardsEqualAndTheRootsShard(t *testing.T) {
 			source := ChooseSplitSource(current.Metadata, nil)
 			require.NoError(t, editor.BeginSplit(source, func(uint32) (uint64, error) { return 1, nil }))
 			target := editor.Next.Metadata.Split.Target
-			require.Error(t, editor.CommitSplit(target+1))
+			require.Error(t, editor.CommitSplit(&controlpb.CommitSplitRequest{Target: target + 1}))
 			for range 2 {
-				require.NoError(t, editor.CommitSplit(target))
+				require.NoError(t, editor.CommitSplit(&controlpb.CommitSplitRequest{Target: target}))
 			}
 			current = editor.Next
 		}

@@ -17,6 +17,8 @@ type Snapshot struct {
 	// HasRejoiningMember is true for a group if a running member does not vote in
 	// it yet. After a disk replacement, the member knows that before the leader.
 	HasRejoiningMember []bool
+	// IsSplitTargetUnsettled means that the target of a running split has lost, or is moving, a replica.
+	IsSplitTargetUnsettled bool
 }
 
 // IsStorageUnreachable reports whether the map has storage nodes, of which none is up.

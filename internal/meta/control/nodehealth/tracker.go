@@ -128,13 +128,33 @@ func (t *Tracker) GetHealth(clusterMap *controlpb.ClusterMap, now time.Duration)
 			result.Groups[id] = last.report
 		}
 		result.HasRejoiningMember = append(result.HasRejoiningMember,
-			slices.ContainsFunc(clusterMap.Metadata.Groups[id].NodeIds, func(node uint32) bool {
-				last, isKnown := t.metadata[node]
-				return isKnown && now-last.at <= t.heartbeatTimeout &&
-					!slices.Contains(last.report.SettledGroupIds, uint32(id))
-			}))
+			t.hasRejoiningMemberLocked(clusterMap.Metadata, uint32(id), now))
 	}
+	result.IsSplitTargetUnsettled = t.isSplitTargetUnsettledLocked(clusterMap.GetMetadata(), now)
 	return result
+}
+
+func (t *Tracker) hasRejoiningMemberLocked(layout *controlpb.MetadataLayout, group uint32, now time.Duration) bool {
+	return slices.ContainsFunc(layout.ListPlannedMembers(group), func(node uint32) bool {
+		last, isKnown := t.metadata[node]
+		return isKnown && now-last.at <= t.heartbeatTimeout && !slices.Contains(last.report.SettledGroupIds, group)
+	})
+}
+
+// isSplitTargetUnsettledLocked is false while the target is planned on its first disks, so that the creation of
+// its group is no problem.
+func (t *Tracker) isSplitTargetUnsettledLocked(layout *controlpb.MetadataLayout, now time.Duration) bool {
+	split := layout.GetSplit()
+	if split == nil {
+		return false
+	}
+	planned, last := layout.ListPlannedMembers(split.Target), t.groups[split.Target]
+	hasOtherDisk := slices.ContainsFunc(planned, func(node uint32) bool {
+		heartbeat := t.metadata[node].report
+		return heartbeat != nil && !slices.Contains(split.DiskIds, heartbeat.DiskId)
+	})
+	return hasOtherDisk && (now-last.at > t.heartbeatTimeout || !last.report.GetIsSettled() ||
+		!slices.Equal(last.report.MemberIds, planned) || t.hasRejoiningMemberLocked(layout, split.Target, now))
 }
 
 // ListOutdatedNodes returns the servers whose last heartbeat to this leader, if

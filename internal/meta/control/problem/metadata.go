@@ -28,6 +28,9 @@ func (p *List) CheckMetadata(current nodehealth.Snapshot) {
 			unsettled = append(unsettled, fmt.Sprint(id))
 		}
 	}
+	if current.IsSplitTargetUnsettled {
+		unsettled = append(unsettled, fmt.Sprint(layout.Split.Target))
+	}
 	downAction := "restart them, or add new nodes and run 'vulcan node remove --force'"
 	if len(leaderless) > 0 {
 		downAction = "restart them with their disks, which may hold the last copy of a group without a leader"

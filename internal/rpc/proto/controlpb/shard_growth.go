@@ -1,6 +1,8 @@
 package controlpb
 
 import (
+	"slices"
+
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
@@ -26,6 +28,20 @@ func (x *MetadataLayout) CountShardsAt(mapVersion uint64) int {
 // HasSplits reports whether a split is running or has been committed.
 func (x *MetadataLayout) HasSplits() bool {
 	return x.GetSplit() != nil || x.CountShardsAt(0) < x.CountShards()
+}
+
+// ListPlannedMembers returns the nodes of a group, with its preferred leader first, or nil for an unknown group.
+// The target of a running split follows its source, so that it outlasts the replacement of its first members.
+func (x *MetadataLayout) ListPlannedMembers(group uint32) []uint32 {
+	switch {
+	case int(group) < len(x.GetGroups()):
+		return x.Groups[group].NodeIds
+	case x.GetSplit() != nil && group == x.Split.Target:
+		members := x.Groups[x.Split.Source].NodeIds
+		return slices.Concat(members[1:], members[:1])
+	default:
+		return nil
+	}
 }
 
 // DivideSlots returns the slot table for shardCount, which is a multiple of the layout's. The slots of shard s go

@@ -335,10 +335,12 @@ func (*GrowShardsResponse) Descriptor() ([]byte, []int) {
 
 // CommitSplitRequest comes from the leader of a prepared source. It is idempotent.
 type CommitSplitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        uint32                 `protobuf:"varint,1,opt,name=target,proto3" json:"target,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target uint32                 `protobuf:"varint,1,opt,name=target,proto3" json:"target,omitempty"`
+	// The target has lost no commit of its complete import up to this generation of its Raft term.
+	TargetGeneration uint64 `protobuf:"varint,2,opt,name=target_generation,json=targetGeneration,proto3" json:"target_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CommitSplitRequest) Reset() {
@@ -374,6 +376,13 @@ func (*CommitSplitRequest) Descriptor() ([]byte, []int) {
 func (x *CommitSplitRequest) GetTarget() uint32 {
 	if x != nil {
 		return x.Target
+	}
+	return 0
+}
+
+func (x *CommitSplitRequest) GetTargetGeneration() uint64 {
+	if x != nil {
+		return x.TargetGeneration
 	}
 	return 0
 }
@@ -441,9 +450,10 @@ const file_controlpb_shard_growth_proto_rawDesc = "" +
 	"\x11GrowShardsRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\"\x14\n" +
-	"\x12GrowShardsResponse\",\n" +
+	"\x12GrowShardsResponse\"Y\n" +
 	"\x12CommitSplitRequest\x12\x16\n" +
-	"\x06target\x18\x01 \x01(\rR\x06target\"\x15\n" +
+	"\x06target\x18\x01 \x01(\rR\x06target\x12+\n" +
+	"\x11target_generation\x18\x02 \x01(\x04R\x10targetGeneration\"\x15\n" +
 	"\x13CommitSplitResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 
 var (

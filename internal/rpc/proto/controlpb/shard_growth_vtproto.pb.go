@@ -137,6 +137,7 @@ func (m *CommitSplitRequest) CloneVT() *CommitSplitRequest {
 	}
 	r := new(CommitSplitRequest)
 	r.Target = m.Target
+	r.TargetGeneration = m.TargetGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -314,6 +315,9 @@ func (this *CommitSplitRequest) EqualVT(that *CommitSplitRequest) bool {
 		return false
 	}
 	if this.Target != that.Target {
+		return false
+	}
+	if this.TargetGeneration != that.TargetGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -641,6 +645,11 @@ func (m *CommitSplitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TargetGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetGeneration))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Target != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Target))
 		i--
@@ -795,6 +804,9 @@ func (m *CommitSplitRequest) SizeVT() (n int) {
 	_ = l
 	if m.Target != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Target))
+	}
+	if m.TargetGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1538,6 +1550,25 @@ func (m *CommitSplitRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Target |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetGeneration", wireType)
+			}
+			m.TargetGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -281,9 +281,11 @@ type SourceSplit struct {
 	// The target has all keys, and the control group may commit the split.
 	IsPrepared bool `protobuf:"varint,5,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
 	// Set with is_prepared. See MovedUsage.
-	MovedUsage    []*namespacepb.Quota `protobuf:"bytes,6,rep,name=moved_usage,json=movedUsage,proto3" json:"moved_usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MovedUsage []*namespacepb.Quota `protobuf:"bytes,6,rep,name=moved_usage,json=movedUsage,proto3" json:"moved_usage,omitempty"`
+	// Format 8: set with is_prepared. See MovedUsage.
+	TargetGeneration uint64 `protobuf:"varint,7,opt,name=target_generation,json=targetGeneration,proto3" json:"target_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SourceSplit) Reset() {
@@ -356,6 +358,13 @@ func (x *SourceSplit) GetMovedUsage() []*namespacepb.Quota {
 		return x.MovedUsage
 	}
 	return nil
+}
+
+func (x *SourceSplit) GetTargetGeneration() uint64 {
+	if x != nil {
+		return x.TargetGeneration
+	}
+	return 0
 }
 
 // LongLeases tells a new leader which long leases may exist (N5).
@@ -3182,7 +3191,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\ffreeze_count\x18\xaa\x01 \x01(\x04R\vfreezeCount\x120\n" +
 	"\x05split\x18\xab\x01 \x01(\v2\x19.vulcan.shard.SourceSplitR\x05split\x12\"\n" +
 	"\findex_offset\x18\xac\x01 \x01(\x04R\vindexOffset\x12\"\n" +
-	"\fprune_cursor\x18\xad\x01 \x01(\fR\vpruneCursor\"\xde\x01\n" +
+	"\fprune_cursor\x18\xad\x01 \x01(\fR\vpruneCursor\"\x8b\x02\n" +
 	"\vSourceSplit\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x1f\n" +
 	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
@@ -3192,7 +3201,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\vis_prepared\x18\x05 \x01(\bR\n" +
 	"isPrepared\x128\n" +
 	"\vmoved_usage\x18\x06 \x03(\v2\x17.vulcan.namespace.QuotaR\n" +
-	"movedUsage\"\xde\x01\n" +
+	"movedUsage\x12+\n" +
+	"\x11target_generation\x18\a \x01(\x04R\x10targetGeneration\"\xde\x01\n" +
 	"\n" +
 	"LongLeases\x12&\n" +
 	"\x0fstable_ctime_ns\x18\x01 \x01(\x10R\rstableCtimeNs\x12\x1f\n" +

@@ -88,6 +88,7 @@ func (m *SourceSplit) CloneVT() *SourceSplit {
 	r.Attempt = m.Attempt
 	r.FreezeIndex = m.FreezeIndex
 	r.IsPrepared = m.IsPrepared
+	r.TargetGeneration = m.TargetGeneration
 	if rhs := m.SlotBitmap; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1146,6 +1147,9 @@ func (this *SourceSplit) EqualVT(that *SourceSplit) bool {
 				return false
 			}
 		}
+	}
+	if this.TargetGeneration != that.TargetGeneration {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2819,6 +2823,11 @@ func (m *SourceSplit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TargetGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetGeneration))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.MovedUsage) > 0 {
 		for iNdEx := len(m.MovedUsage) - 1; iNdEx >= 0; iNdEx-- {
@@ -5469,6 +5478,9 @@ func (m *SourceSplit) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.TargetGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7270,6 +7282,25 @@ func (m *SourceSplit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetGeneration", wireType)
+			}
+			m.TargetGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

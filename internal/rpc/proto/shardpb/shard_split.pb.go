@@ -382,9 +382,11 @@ func (x *ImportState) GetValuePrefix() []byte {
 type MovedUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only project and local_usage are set.
-	Quotas        []*namespacepb.Quota `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Quotas []*namespacepb.Quota `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	// The generation of the target's Raft term before the request. Losses of earlier generations precede the import.
+	TargetGeneration uint64 `protobuf:"varint,2,opt,name=target_generation,json=targetGeneration,proto3" json:"target_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MovedUsage) Reset() {
@@ -424,6 +426,13 @@ func (x *MovedUsage) GetQuotas() []*namespacepb.Quota {
 	return nil
 }
 
+func (x *MovedUsage) GetTargetGeneration() uint64 {
+	if x != nil {
+		return x.TargetGeneration
+	}
+	return 0
+}
+
 var File_shardpb_shard_split_proto protoreflect.FileDescriptor
 
 const file_shardpb_shard_split_proto_rawDesc = "" +
@@ -452,10 +461,11 @@ const file_shardpb_shard_split_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12>\n" +
 	"\rsource_record\x18\x03 \x01(\v2\x19.vulcan.shard.ShardRecordR\fsourceRecord\x12!\n" +
-	"\fvalue_prefix\x18\x04 \x01(\fR\vvaluePrefix\"=\n" +
+	"\fvalue_prefix\x18\x04 \x01(\fR\vvaluePrefix\"j\n" +
 	"\n" +
 	"MovedUsage\x12/\n" +
-	"\x06quotas\x18\x01 \x03(\v2\x17.vulcan.namespace.QuotaR\x06quotasB8Z6github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpbb\x06proto3"
+	"\x06quotas\x18\x01 \x03(\v2\x17.vulcan.namespace.QuotaR\x06quotas\x12+\n" +
+	"\x11target_generation\x18\x02 \x01(\x04R\x10targetGenerationB8Z6github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpbb\x06proto3"
 
 var (
 	file_shardpb_shard_split_proto_rawDescOnce sync.Once

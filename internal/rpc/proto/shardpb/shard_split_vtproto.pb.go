@@ -184,6 +184,7 @@ func (m *MovedUsage) CloneVT() *MovedUsage {
 		return (*MovedUsage)(nil)
 	}
 	r := new(MovedUsage)
+	r.TargetGeneration = m.TargetGeneration
 	if rhs := m.Quotas; rhs != nil {
 		tmpContainer := make([]*namespacepb.Quota, len(rhs))
 		for k, v := range rhs {
@@ -484,6 +485,9 @@ func (this *MovedUsage) EqualVT(that *MovedUsage) bool {
 				return false
 			}
 		}
+	}
+	if this.TargetGeneration != that.TargetGeneration {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -849,6 +853,11 @@ func (m *MovedUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TargetGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetGeneration))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Quotas) > 0 {
 		for iNdEx := len(m.Quotas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Quotas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1032,6 +1041,9 @@ func (m *MovedUsage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TargetGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1810,6 +1822,25 @@ func (m *MovedUsage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetGeneration", wireType)
+			}
+			m.TargetGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
