@@ -51,14 +51,26 @@ func (l *leader) runRecoveries() {
 	}
 }
 
-func (l *leader) recoverCluster(ctx context.Context) error {
-	// The repair of the tree needs Format4.
-	if l.getMap().GetClusterVersion() < version.Format4 {
-		if err := l.raiseClusterVersion(version.Format4); err != nil {
-			return err
-		}
+// repairedShards implements treerepair.Shards.
+type repairedShards struct {
+	shardSet
+	leader *leader
+}
+
+// RequireFormat does not wait for outdated servers, which cannot report an upgrade before the recovery ends.
+func (s repairedShards) RequireFormat(_ context.Context, format version.Format) error {
+	if s.leader.getMap().GetClusterVersion() >= format {
+		return nil
 	}
-	shards := l.shards.listCurrent()
+	return s.leader.raiseClusterVersion(format)
+}
+
+func (l *leader) recoverCluster(ctx context.Context) error {
+	shards := repairedShards{l.shards.listCurrent(), l}
+	// The repair of the tree needs Format4.
+	if err := shards.RequireFormat(ctx, version.Format4); err != nil {
+		return err
+	}
 	groupCount := 1 + shards.Count()
 	epochs, generations := make([]uint64, groupCount), make([]uint64, groupCount)
 	epochs[ids.ControlGroup], generations[ids.ControlGroup] = uint64(l.GetEpoch()), multiraft.GetGeneration(l.term)

@@ -39,7 +39,7 @@ type shardClient struct {
 	slotMismatch watch.Value[error]
 }
 
-// shardSet is the shards of one version of the map. It implements gc.Shards, treerepair.Shards and SessionShards.
+// shardSet is the shards of one version of the map. It implements gc.Shards and SessionShards.
 type shardSet struct {
 	*shardClient
 	clusterMap *placement.Map

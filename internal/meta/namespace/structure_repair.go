@@ -46,6 +46,11 @@ func (e *execution) applyStructureEdit(edit *shardpb.StructureEdit) error {
 	if err != nil {
 		return err
 	}
+	if edit.GetRemoveSeal() {
+		inode.SealManifest = nil
+		e.setSealMark(inode, nil)
+		return nil
+	}
 	e.advanceChangeTime(inode)
 	switch action := edit.Action.(type) {
 	case *shardpb.StructureEdit_SetLinks:

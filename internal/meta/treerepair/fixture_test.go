@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/meta/treerepair"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
@@ -73,6 +74,13 @@ func (f *fixture) RepairStructure(ctx context.Context, request *shardpb.RepairSt
 	command := &shardpb.Command{Action: &shardpb.Command_RepairStructure{RepairStructure: request}}
 	_, err := f.Shards[request.Group-1].Execute(ctx, command)
 	return errors.Join(result, err)
+}
+
+func (f *fixture) RequireFormat(_ context.Context, format version.Format) error {
+	for _, shard := range f.Shards {
+		shard.Apply(&shardpb.Command{Action: &shardpb.Command_RaiseFormat{RaiseFormat: uint32(format)}})
+	}
+	return nil
 }
 
 func (f *fixture) takeSnapshot() *pebble.Snapshot {

@@ -31,6 +31,7 @@ func scanTree(ctx context.Context, shards Shards) (*tree, error) {
 		}
 	})
 	s.scanSpans(ctx, shards.ListShards(), false, func(owner uint64, stored *namespacepb.NameSpan) {
+		t.sealBalances.addEntry(t.getInode(owner).attributes, stored.Entry)
 		if key := t.makeKey(owner, stored); isLoaded(stored.Entry) {
 			t.loadName(owner, stored)
 		} else if t.formerNames[key] != nil || t.strayKeys[key] ||
@@ -39,6 +40,7 @@ func scanTree(ctx context.Context, shards Shards) (*tree, error) {
 		}
 	})
 	s.scanInodes(ctx, shards.ListShards(), func(scanned *namespacepb.ScannedInode) {
+		t.sealBalances.addInode(scanned.State.Attributes)
 		if attributes := scanned.State.Attributes; suspects[attributes.Inode] {
 			file := t.getInode(attributes.Inode)
 			file.attributes, file.hasRemovedHardLink = attributes, scanned.HasRemovedHardLink

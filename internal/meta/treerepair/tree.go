@@ -26,7 +26,8 @@ type tree struct {
 	storedNames []*name
 	formerNames map[nameKey][]*name
 	// strayKeys has the keys of the entries in stray partitions.
-	strayKeys map[nameKey]bool
+	strayKeys    map[nameKey]bool
+	sealBalances sealBalances
 }
 
 type inode struct {
@@ -67,7 +68,7 @@ type name struct {
 func newTree(getShard func(ids.Inode) ids.GroupID) *tree {
 	return &tree{
 		getShard: getShard, inodes: make(map[uint64]*inode), names: make(map[nameKey]*name),
-		formerNames: make(map[nameKey][]*name), strayKeys: make(map[nameKey]bool),
+		formerNames: make(map[nameKey][]*name), strayKeys: make(map[nameKey]bool), sealBalances: make(sealBalances),
 	}
 }
 

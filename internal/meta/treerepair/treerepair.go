@@ -7,6 +7,7 @@
 //   - An unlinked inode that an entry names is linked again.
 //   - A linked inode without an entry gets its last name back. It is unlinked only if a surviving rename
 //     has replaced it, or if it is an empty directory without a former name.
+//   - A seal that does not cover exactly its tree is removed.
 //
 // No shard changes its tree between the first scan and the last edit. A repair that is interrupted is
 // planned again from the state that it left.
@@ -21,6 +22,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -38,6 +40,8 @@ type Shards interface {
 	ScanNameSpans(context.Context, *shardpb.ScanNameSpansRequest) (*shardpb.ScanNameSpansResponse, error)
 	GetPartitionLayout(context.Context, *namespacepb.GetPartitionLayoutRequest) (*namespacepb.PartitionLayout, error)
 	RepairStructure(context.Context, *shardpb.RepairStructureRequest) error
+	// RequireFormat returns once all shards have at least the format.
+	RequireFormat(context.Context, version.Format) error
 }
 
 // Run repairs the tree, and logs each name that it changes. floor is the inode counter floor of all
@@ -57,7 +61,11 @@ func Run(ctx context.Context, shards Shards, floor uint64, logger *slog.Logger) 
 	scanned.lostAndFoundNumber = uint64(ids.MakeInode(ids.RootInode.Slot(), floor))
 	scanned.repairNames()
 	scanned.logChanges(logger)
-	for _, edits := range scanned.listEditPhases() {
+	phases := scanned.listEditPhases()
+	if err := s.removeSeals(ctx, scanned, scanned.findBrokenSeals(slices.Concat(phases[:]...)), logger); err != nil {
+		return err
+	}
+	for _, edits := range phases {
 		if err := s.sendEdits(ctx, edits); err != nil {
 			return err
 		}

@@ -140,6 +140,7 @@ type StructureEdit struct {
 	//	*StructureEdit_SetLinks
 	//	*StructureEdit_UpdatePartition
 	//	*StructureEdit_SetEntry
+	//	*StructureEdit_RemoveSeal
 	Action        isStructureEdit_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -225,6 +226,15 @@ func (x *StructureEdit) GetSetEntry() *SetEntry {
 	return nil
 }
 
+func (x *StructureEdit) GetRemoveSeal() bool {
+	if x != nil {
+		if x, ok := x.Action.(*StructureEdit_RemoveSeal); ok {
+			return x.RemoveSeal
+		}
+	}
+	return false
+}
+
 type isStructureEdit_Action interface {
 	isStructureEdit_Action()
 }
@@ -246,6 +256,11 @@ type StructureEdit_SetEntry struct {
 	SetEntry *SetEntry `protobuf:"bytes,5,opt,name=set_entry,json=setEntry,proto3,oneof"`
 }
 
+type StructureEdit_RemoveSeal struct {
+	// Format 8: deletes the inode's mark and manifest.
+	RemoveSeal bool `protobuf:"varint,6,opt,name=remove_seal,json=removeSeal,proto3,oneof"`
+}
+
 func (*StructureEdit_CreateInode) isStructureEdit_Action() {}
 
 func (*StructureEdit_SetLinks) isStructureEdit_Action() {}
@@ -253,6 +268,8 @@ func (*StructureEdit_SetLinks) isStructureEdit_Action() {}
 func (*StructureEdit_UpdatePartition) isStructureEdit_Action() {}
 
 func (*StructureEdit_SetEntry) isStructureEdit_Action() {}
+
+func (*StructureEdit_RemoveSeal) isStructureEdit_Action() {}
 
 type InodeLinks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -545,13 +562,15 @@ const file_shardpb_repair_proto_rawDesc = "" +
 	"\x05edits\x18\x03 \x03(\v2\x1b.vulcan.shard.StructureEditR\x05edits\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\"\x19\n" +
-	"\x17RepairStructureResponse\"\xab\x02\n" +
+	"\x17RepairStructureResponse\"\xce\x02\n" +
 	"\rStructureEdit\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12>\n" +
 	"\fcreate_inode\x18\x02 \x01(\v2\x19.vulcan.shard.CreateInodeH\x00R\vcreateInode\x127\n" +
 	"\tset_links\x18\x03 \x01(\v2\x18.vulcan.shard.InodeLinksH\x00R\bsetLinks\x12J\n" +
 	"\x10update_partition\x18\x04 \x01(\v2\x1d.vulcan.shard.UpdatePartitionH\x00R\x0fupdatePartition\x125\n" +
-	"\tset_entry\x18\x05 \x01(\v2\x16.vulcan.shard.SetEntryH\x00R\bsetEntryB\b\n" +
+	"\tset_entry\x18\x05 \x01(\v2\x16.vulcan.shard.SetEntryH\x00R\bsetEntry\x12!\n" +
+	"\vremove_seal\x18\x06 \x01(\bH\x00R\n" +
+	"removeSealB\b\n" +
 	"\x06action\"y\n" +
 	"\n" +
 	"InodeLinks\x12\x1d\n" +
@@ -627,6 +646,7 @@ func file_shardpb_repair_proto_init() {
 		(*StructureEdit_SetLinks)(nil),
 		(*StructureEdit_UpdatePartition)(nil),
 		(*StructureEdit_SetEntry)(nil),
+		(*StructureEdit_RemoveSeal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -118,6 +118,15 @@ func (m *StructureEdit_SetEntry) CloneVT() isStructureEdit_Action {
 	return r
 }
 
+func (m *StructureEdit_RemoveSeal) CloneVT() isStructureEdit_Action {
+	if m == nil {
+		return (*StructureEdit_RemoveSeal)(nil)
+	}
+	r := new(StructureEdit_RemoveSeal)
+	r.RemoveSeal = m.RemoveSeal
+	return r
+}
+
 func (m *InodeLinks) CloneVT() *InodeLinks {
 	if m == nil {
 		return (*InodeLinks)(nil)
@@ -413,6 +422,23 @@ func (this *StructureEdit_SetEntry) EqualVT(thatIface isStructureEdit_Action) bo
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *StructureEdit_RemoveSeal) EqualVT(thatIface isStructureEdit_Action) bool {
+	that, ok := thatIface.(*StructureEdit_RemoveSeal)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RemoveSeal != that.RemoveSeal {
+		return false
 	}
 	return true
 }
@@ -768,6 +794,23 @@ func (m *StructureEdit_SetEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *StructureEdit_RemoveSeal) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StructureEdit_RemoveSeal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.RemoveSeal {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x30
+	return len(dAtA) - i, nil
+}
 func (m *InodeLinks) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1118,6 +1161,15 @@ func (m *StructureEdit_SetEntry) SizeVT() (n int) {
 		l = m.SetEntry.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *StructureEdit_RemoveSeal) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
 	return n
 }
 func (m *InodeLinks) SizeVT() (n int) {
@@ -1620,6 +1672,27 @@ func (m *StructureEdit) UnmarshalVT(dAtA []byte) error {
 				m.Action = &StructureEdit_SetEntry{SetEntry: v}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveSeal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Action = &StructureEdit_RemoveSeal{RemoveSeal: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
