@@ -54,10 +54,11 @@ type blockChecker struct {
 	unreachable map[ids.NodeID]string
 }
 
-// referrer is the current version of a file, or all of its history.
+// referrer is the current version of a file, all of its history, or the manifest of a sealed directory.
 type referrer struct {
-	inode     ids.Inode
-	isHistory bool
+	inode      ids.Inode
+	isHistory  bool
+	isManifest bool
 }
 
 type checkedBlock struct {
@@ -89,20 +90,38 @@ func isReclaimed(err error) bool {
 	return errors.Is(err, syscall.ESTALE) || fserr.Is(err, fserr.NotFound)
 }
 
-// addFile adds the blocks of an inode's newest version and of its retained versions to the batch.
+// addFile adds the blocks of an inode's newest version and of its retained versions to the batch, or
+// those of its manifest.
 func (c *blockChecker) addFile(ctx context.Context, scanned *namespacepb.ScannedInode) error {
 	state, inode := scanned.State, ids.Inode(scanned.State.Attributes.Inode)
 	if state.Version == nil {
-		return nil
+		return c.addManifest(ctx, state.Attributes)
 	}
-	err := c.addVersion(ctx, referrer{inode, state.Attributes.LinkCount == 0}, state.Version)
+	err := c.addVersion(ctx, referrer{inode: inode, isHistory: state.Attributes.LinkCount == 0}, state.Version)
 	if err != nil || scanned.HasOnlyNewestVersion {
 		return err
 	}
 	return c.source.scanVersions(ctx, inode, func(retained *namespacepb.RetainedVersion) error {
 		version := &namespacepb.Version{Number: retained.Number, Size: retained.Size}
-		return c.addVersion(ctx, referrer{inode, true}, version)
+		return c.addVersion(ctx, referrer{inode: inode, isHistory: true}, version)
 	})
+}
+
+func (c *blockChecker) addManifest(ctx context.Context, root *namespacepb.Attributes) error {
+	if root.GetPublishedSeal() == 0 {
+		return nil
+	}
+	manifest, err := c.source.readManifest(ctx, root)
+	if err != nil && !isReclaimed(err) {
+		return fmt.Errorf("read the manifest of inode %d: %w", root.Inode, err)
+	}
+	origin := referrer{inode: ids.Inode(root.Inode), isManifest: true}
+	for _, stored := range manifest.GetBlocks() {
+		if err := c.addBlock(ctx, origin, &namespacepb.Extent{Hash: stored.Hash, BlockLength: stored.Length}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *blockChecker) addVersion(ctx context.Context, origin referrer, version *namespacepb.Version) error {
@@ -331,6 +350,10 @@ func (d *fileDamage) describe(origin referrer) Problem {
 	}
 	if origin.isHistory {
 		problem.Description = "in deleted or overwritten versions, " + problem.Description
+	}
+	if origin.isManifest {
+		problem.Description = "in the manifest of the sealed tree, " + problem.Description +
+			"; 'vulcan unseal' and 'vulcan seal' rebuild it"
 	}
 	return problem
 }

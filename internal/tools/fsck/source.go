@@ -79,6 +79,16 @@ func (s *clusterSource) readExtents(
 		namespacepb.ReadExtents, request)
 }
 
+// readManifest gives ESTALE if the seal of root has ended.
+func (s *clusterSource) readManifest(
+	ctx context.Context, root *namespacepb.Attributes,
+) (*namespacepb.SealManifest, error) {
+	request := &namespacepb.GetSealManifestRequest{Inode: root.Inode, SealId: root.GetPublishedSeal()}
+	response, err := leaderclient.Call(ctx, s.client.GetRouter(),
+		s.client.GetMap().GetShard(ids.Inode(root.Inode).Slot()), namespacepb.GetSealManifest, request)
+	return response.GetManifest(), err
+}
+
 // scanVersions visits the overwritten versions of inode. A reclaimed inode has none.
 func (s *clusterSource) scanVersions(
 	ctx context.Context, inode ids.Inode, visit func(*namespacepb.RetainedVersion) error,
