@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io/fs"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -75,4 +76,13 @@ func TestUsage(t *testing.T) {
 		return strings.Contains(metrics, "quota_used"+labels+"2505\n") &&
 			strings.Contains(metrics, "quota_limit"+labels+"1.048576e+06\n")
 	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestUsageScanBelowSetGroupIDRoot(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: 3})
+	files := cluster.Connect(t)
+	require.NoError(t, files.Chmod(t.Context(), "/", fs.ModeSetgid|0o775))
+	require.NoError(t, files.Mkdir(t.Context(), "/data", 0o755))
+	require.Contains(t, cluster.RequireCommand("usage", "scan"), "data")
 }

@@ -137,7 +137,8 @@ func findReport(ctx context.Context, c *treeclient.Client) (treeclient.EntryName
 	if err != nil {
 		return treeclient.EntryName{}, err
 	}
-	if directory.Attributes.Uid != 0 || directory.Attributes.Mode != syscall.S_IFDIR|0o700 {
+	// The directory inherits the set-group-ID bit of the root.
+	if directory.Attributes.Uid != 0 || directory.Attributes.Mode&^syscall.S_ISGID != syscall.S_IFDIR|0o700 {
 		return treeclient.EntryName{},
 			fmt.Errorf("%w: %s must be a directory of root's with mode 0700", syscall.EACCES, reportDirectory)
 	}
