@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
@@ -123,4 +125,15 @@ func TestLostImportStopsRecoveryAndGarbageCollection(t *testing.T) {
 		f.RunCommand("node", "declare-lost", lost[0].Address, lost[1].Address, lost[2].Address)
 		return strings.Contains(f.RunCommand("status", "--wait", "3s").Stdout, "part of a shard split was lost")
 	})
+}
+
+// Only a command of release 0.5.0 or earlier names no session.
+func TestOldBackupCommandIsRefusedDuringGrowth(t *testing.T) {
+	f := startFixtureWithShards(t, 1)
+	f.startPendingSplit()
+	request := &backuppb.PrepareRequest{
+		ShardId: 1, Backup: &backuppb.Backup{Id: 1, TimeNanoseconds: time.Now().Add(time.Hour).UnixNano()},
+	}
+	_, err := leaderclient.Call(t.Context(), clientcore.Get(f.Connect(t)).Control.GetRouter(), 1, backuppb.Prepare, request)
+	require.ErrorContains(t, err, "too old to back up")
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
@@ -179,6 +180,10 @@ func (s *Service) prepareCapture(
 	if err != nil {
 		return nil, err
 	}
+	if known := s.options.GetMap(); known != nil && request.Backup.CreatorSession == 0 && usesFormat7(known.Record()) {
+		return nil, fserr.New(fserr.Invalid, "this command is too old to back up a cluster with shard splits, "+
+			"erasure coding or limits; upgrade it to release %s", version.Release)
+	}
 	m.captureMu.Lock()
 	defer m.captureMu.Unlock()
 	response, previous := &backuppb.PrepareResponse{Address: s.options.Address}, m.capture.Load()
@@ -204,6 +209,13 @@ func (s *Service) prepareCapture(
 			request.ShardId)
 	}
 	return response, nil
+}
+
+// usesFormat7 reports whether the map has state that a command of release 0.5.0 misreads, or omits from its backup.
+func usesFormat7(clusterMap *controlpb.ClusterMap) bool {
+	layout := clusterMap.GetMetadata()
+	return layout.HasSplits() || int(layout.GetPlannedShardCount()) > layout.CountShards() ||
+		clusterMap.Coding != nil || len(clusterMap.Limits) > 0
 }
 
 // findCapture returns the running capture of a backup, and renews its timeout.
