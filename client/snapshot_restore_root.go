@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	pathpkg "path"
 	"syscall"
@@ -26,42 +28,87 @@ func init() {
 		}
 		copier := c.newSnapshotCopy(source)
 		err := copier.replaceEmptyRoot(ctx, record.Root)
-		return copier.GetResult(), treeclient.WrapPathError("restore", "/", err)
+		result := copier.GetResult()
+		if err == nil && result.DirectoryCount == 0 { // An earlier command has copied the tree.
+			result.FileCount, result.DirectoryCount = int64(record.FileCount), int64(record.DirectoryCount)
+			result.Bytes = int64(record.AllocatedBytes)
+		}
+		return result, treeclient.WrapPathError("restore", "/", err)
 	}
 }
 
-// replaceEmptyRoot builds the tree under a temporary name, and then moves its entries into the root directory.
+// replaceEmptyRoot builds the tree under a temporary name, renames it to a staging name, and then moves its entries
+// into the root directory. The rename excludes the cleanup of abandoned copies, so a staging directory has a complete
+// tree, and a repeated restore of that tree only moves the remaining entries.
 func (s snapshotCopy) replaceEmptyRoot(ctx context.Context, tree *snapshotpb.Entry) error {
-	c := s.api
-	entries, err := c.ReadDir(ctx, "/")
+	encoded, err := tree.MarshalVT()
+	if err != nil {
+		return err
+	}
+	digest := sha256.Sum256(encoded)
+	staging := treeclient.EntryName{Directory: ids.RootInode, Name: fmt.Sprintf(".vulcan-restore-%x", digest[:8])}
+	if _, err = s.Client.LookupEntry(ctx, staging); errors.Is(err, syscall.ENOENT) {
+		err = s.stageRoot(ctx, tree, staging)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.publishRoot(ctx, tree, staging); err != nil {
+		return fmt.Errorf("the root directory is incomplete, and /%s has the remaining entries; repeat the restore "+
+			"of this snapshot, or remove all entries of the root directory: %w", staging.Name, err)
+	}
+	return nil
+}
+
+func (s snapshotCopy) stageRoot(ctx context.Context, tree *snapshotpb.Entry, staging treeclient.EntryName) error {
+	if err := s.checkRootIsEmpty(ctx); err != nil {
+		return err
+	}
+	return s.PublishEntry(ctx, staging, func(temporary treeclient.EntryName) error {
+		return s.copyEntry(ctx, tree, treeclient.Node{Path: treeclient.NewPath("/"), Entry: temporary})
+	})
+}
+
+func (s snapshotCopy) checkRootIsEmpty(ctx context.Context) error {
+	entries, err := s.api.ReadDir(ctx, "/")
 	for _, entry := range entries {
 		if !namespacepb.IsTemporaryName([]byte(entry.Name())) {
 			return fmt.Errorf("%w: it has the entry %q; name a new directory", syscall.ENOTEMPTY, entry.Name())
 		}
 	}
-	root, stateErr := c.tree.Meta.GetState(ctx, ids.RootInode)
-	if err := cmp.Or(err, stateErr); err != nil {
-		return err
-	}
-	temporary := treeclient.EntryName{Directory: ids.RootInode, Name: namespacepb.NewTemporaryName()}
-	defer func() { _ = s.DiscardEntry(context.WithoutCancel(ctx), temporary) }() // A failure only leaves the name.
-	if err := s.copyEntry(ctx, tree, treeclient.Node{Path: treeclient.NewPath("/"), Entry: temporary}); err != nil {
-		return err
-	}
-	built, err := c.tree.LookupEntry(ctx, temporary)
-	if err != nil {
+	return err
+}
+
+func (s snapshotCopy) publishRoot(ctx context.Context, tree *snapshotpb.Entry, staging treeclient.EntryName) error {
+	c := s.Client
+	staged, err := c.LookupEntry(ctx, staging)
+	root, rootErr := c.Meta.GetState(ctx, ids.RootInode)
+	if err := cmp.Or(err, rootErr); err != nil {
 		return err
 	}
 	for entry, err := range snapshottree.Entries.ReadItems(ctx, s.source.ReadNode, tree, nil) {
-		if name := string(entry.GetName()); err == nil {
-			err = c.tree.RenameEntry(
-				ctx, treeclient.EntryName{Directory: built.GetInode(), Name: name},
-				treeclient.EntryName{Directory: ids.RootInode, Name: name}, false,
-			)
+		if err != nil {
+			return err
+		}
+		destination := treeclient.EntryName{Directory: ids.RootInode, Name: string(entry.Name)}
+		source := treeclient.EntryName{Directory: staged.GetInode(), Name: destination.Name}
+		if err = c.RenameEntry(ctx, source, destination, false); errors.Is(err, syscall.ENOENT) {
+			_, err = c.LookupEntry(ctx, destination) // An earlier command has moved it.
 		}
 		if err != nil {
-			return fmt.Errorf("the root directory is incomplete; empty it and restore again: %w", err)
+			return fmt.Errorf("move the entry %q: %w", destination.Name, err)
 		}
 	}
-	return cmp.Or(s.DiscardEntry(ctx, temporary), s.copyStoredAttributes(ctx, tree, root))
+	// The staging directory is removed last, because only it lets a repeated command continue.
+	if err := s.copyStoredAttributes(ctx, tree, root); err != nil {
+		return err
+	}
+	_, err = c.Meta.Remove(ctx, c.Caller, &namespacepb.Remove{
+		Directory: uint64(ids.RootInode), Name: []byte(staging.Name), IsDirectory: true,
+		Remover: &namespacepb.Remover{ProcessId: namespacepb.DiscardProcessID},
+	})
+	if err == nil {
+		_, err = c.Meta.SetAttributes(ctx, c.Caller, ids.RootInode, &namespacepb.AttributeChanges{MtimeNs: &tree.MtimeNs})
+	}
+	return err
 }

@@ -12,13 +12,14 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/meta/copycleanup"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // cleanUpCopies removes the temporary files and trees of sessions that have ended.
 func (l *leader) cleanUpCopies() error {
-	// An unused cluster may be importing a backup.
-	if l.getMap().GetClusterVersion() < version.Format5 || l.getMap().CheckUnused() == nil {
+	// Earlier formats cannot tell a copy from a tree that a user has renamed. An unused cluster may be importing a backup.
+	if l.getMap().GetClusterVersion() < version.Format8 || l.getMap().CheckUnused() == nil {
 		return nil
 	}
 	names, err := l.listAbandonedNames()
@@ -58,6 +59,13 @@ func (l *leader) removeAbandonedCopies(names []*shardpb.TemporaryName) error {
 	}()
 	cleaner := copycleanup.NewCleaner(l.shards.client, session)
 	for _, name := range names {
+		// A recovery ends the sessions below its version, and a lost commit may have published their copies.
+		if name.Session < l.getMap().GetRecoveryVersion() {
+			l.logger.Warn("keeping a copy that may have been complete before the loss of a disk",
+				"directory", name.Directory, "name", string(namespacepb.MakeKeptName(name.Name)))
+			err = errors.Join(err, cleaner.KeepCopy(ctx, name))
+			continue
+		}
 		l.logger.Info("removing an incomplete copy whose session has ended",
 			"directory", name.Directory, "name", string(name.Name), "session", name.Session)
 		err = errors.Join(err, cleaner.RemoveCopy(ctx, name))

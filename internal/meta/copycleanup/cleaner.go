@@ -36,15 +36,25 @@ func NewCleaner(client *controlclient.Client, session uint64) *Cleaner {
 
 // RemoveCopy removes the file or tree at name. It first renames it, so that neither a command that has outlived its
 // session nor a user can publish a partly removed tree. Names that the copy did not create stay, with their ancestors.
+// That rename also proves that name is an unpublished copy, which needs Format8.
 func (c *Cleaner) RemoveCopy(ctx context.Context, name *shardpb.TemporaryName) error {
 	ownName := []byte(namespacepb.NewTemporaryName())
 	entry, err := c.renameEntry(ctx, name.Directory, name.Name, ownName)
+	if errors.Is(err, syscall.EPERM) {
+		return c.KeepCopy(ctx, name)
+	}
 	if err == nil {
 		err = c.removeTree(ctx, name.Directory, ownName, entry)
 	}
 	if errors.Is(err, syscall.ENOTEMPTY) {
-		_, err = c.renameEntry(ctx, name.Directory, ownName, []byte(string(name.Name)+".kept"))
+		_, err = c.renameEntry(ctx, name.Directory, ownName, namespacepb.MakeKeptName(name.Name))
 	}
+	return ignoreConcurrentChange(err)
+}
+
+// KeepCopy gives the file or tree at name a permanent name, which snapshots and copies include.
+func (c *Cleaner) KeepCopy(ctx context.Context, name *shardpb.TemporaryName) error {
+	_, err := c.renameEntry(ctx, name.Directory, name.Name, namespacepb.MakeKeptName(name.Name))
 	return ignoreConcurrentChange(err)
 }
 
@@ -52,7 +62,7 @@ func (c *Cleaner) renameEntry(ctx context.Context, directory uint64, from, to []
 	response, err := c.mutate(ctx, &namespacepb.MutateRequest{Operation: &namespacepb.MutateRequest_Rename{
 		Rename: &namespacepb.Rename{
 			SourceDirectory: directory, SourceName: from, DestinationDirectory: directory, DestinationName: to,
-			NoReplace: true,
+			NoReplace: true, TakesOverCopy: namespacepb.IsTemporaryName(to),
 		},
 	}})
 	return response.GetEntry(), err

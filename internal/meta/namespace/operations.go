@@ -252,7 +252,7 @@ func (e *execution) planRenameSource(
 			replace.SourceDirectory = newParent
 		}
 	}
-	replace.TransfersLink = e.isLinkTransfer(rename, newParent, source, target)
+	replace.TransfersLink, replace.ExpectsCopy = e.isLinkTransfer(rename, newParent, source, target), e.isTakeover(rename)
 	directory, err = e.addEntryStep(replace)
 	return cmp.Or(source, unknownFile), directory, err
 }
@@ -278,7 +278,7 @@ func (e *execution) planRenameDestination(
 	_, err := e.addEntryStep(&shardpb.ReplaceEntry{
 		Directory: rename.DestinationDirectory, Name: rename.DestinationName, OldEntry: target,
 		NewEntry: source, IsDeletion: isDeletion, SourceDirectory: sourceDirectory,
-		TransfersLink: e.isLinkTransfer(rename, newParent, source, target),
+		TransfersLink: e.isLinkTransfer(rename, newParent, source, target), IsCopy: e.isTakeover(rename),
 	})
 	if err != nil || !isDeletion {
 		return err

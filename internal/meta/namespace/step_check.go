@@ -97,6 +97,9 @@ func (e *execution) checkReplaceEntry(directory *shardpb.InodeRecord, replace *s
 	case getLinkDelta(replace) > 0 && directory.Attributes.LinkCount >= namespacepb.MaxLinkCount:
 		return fserr.FromErrno(syscall.EMLINK)
 	}
+	if err := e.checkExpectedCopy(replace); err != nil {
+		return err
+	}
 	return e.caller.CheckAccess(directory.Attributes, namespacepb.AccessWrite)
 }
 

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"syscall"
+
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
@@ -14,14 +16,33 @@ func (space keyspace) makeTemporaryNameKey(replace *shardpb.ReplaceEntry) key {
 
 // recordTemporaryName stores the session of a temporary name that a copy or its cleanup creates.
 func (e *execution) recordTemporaryName(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry) error {
-	request := e.plan.mutation.GetRequest()
+	isRecordedRename := !e.isAtLeast(version.Format8) &&
+		namespacepb.IsTemporaryName(e.plan.mutation.GetRequest().GetRename().GetSourceName())
 	if !e.isAtLeast(version.Format5) || !namespacepb.IsTemporaryName(replace.Name) ||
-		!replace.IsCopy && !namespacepb.IsTemporaryName(request.GetRename().GetSourceName()) {
+		!replace.IsCopy && !isRecordedRename {
 		return nil
 	}
 	return writeRecord(e.batch, e.makeTemporaryNameKey(replace), &shardpb.TemporaryName{
 		Directory: directory.Attributes.GetVisibleInode(), Name: replace.Name, Session: uint64(e.session),
 	})
+}
+
+// isTakeover reports whether rename keeps EntryRecord.IsCopy. A published copy never regains that, because
+// its top entry has lost it, and the entries below have other names.
+func (e *execution) isTakeover(rename *namespacepb.Rename) bool {
+	return rename.TakesOverCopy && rename.NoReplace && e.isAtLeast(version.Format8) &&
+		namespacepb.IsTemporaryName(rename.SourceName) && namespacepb.IsTemporaryName(rename.DestinationName)
+}
+
+func (e *execution) checkExpectedCopy(replace *shardpb.ReplaceEntry) error {
+	if !replace.ExpectsCopy {
+		return nil
+	}
+	old, err := e.getOldEntryRecord(replace)
+	if err == nil && !old.GetIsCopy() {
+		return fserr.FromErrno(syscall.EPERM)
+	}
+	return err
 }
 
 // forgetTemporaryName undoes recordTemporaryName for a name that no longer exists.

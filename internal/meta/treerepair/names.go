@@ -219,8 +219,11 @@ func (t *tree) getLostAndFound() *inode {
 	return directory
 }
 
-// addName gives target the name key, with a suffix if that is taken.
+// addName gives target the name key, with a suffix if that is taken, or if snapshots would omit it as temporary.
 func (t *tree) addName(key nameKey, target *inode) {
+	if namespacepb.IsTemporaryName([]byte(key.name)) {
+		key.name = string(namespacepb.MakeKeptName([]byte(key.name)))
+	}
 	for prefix, number := key.name, target.number; t.names[key] != nil; number++ {
 		if t.names[key].target == target {
 			return

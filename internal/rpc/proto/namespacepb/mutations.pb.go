@@ -843,8 +843,11 @@ type Rename struct {
 	ExpectedTarget uint64 `protobuf:"varint,20,opt,name=expected_target,json=expectedTarget,proto3" json:"expected_target,omitempty"`
 	// Makes an exchange record NameSpan.source_directory for the source name too. Earlier log entries lack it.
 	RecordsBothSources bool `protobuf:"varint,21,opt,name=records_both_sources,json=recordsBothSources,proto3" json:"records_both_sources,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From format 8, between two temporary names: the caller's session takes over an incomplete copy. The call gives
+	// EPERM unless a Create with is_copy, or such a rename, made the source name.
+	TakesOverCopy bool `protobuf:"varint,40,opt,name=takes_over_copy,json=takesOverCopy,proto3" json:"takes_over_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rename) Reset() {
@@ -964,6 +967,13 @@ func (x *Rename) GetExpectedTarget() uint64 {
 func (x *Rename) GetRecordsBothSources() bool {
 	if x != nil {
 		return x.RecordsBothSources
+	}
+	return false
+}
+
+func (x *Rename) GetTakesOverCopy() bool {
+	if x != nil {
+		return x.TakesOverCopy
 	}
 	return false
 }
@@ -1777,7 +1787,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\fis_directory\x18\x03 \x01(\bR\visDirectory\x120\n" +
 	"\x14empty_directory_hint\x18\x04 \x01(\x04R\x12emptyDirectoryHint\x123\n" +
 	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\x12%\n" +
-	"\x0eexpected_inode\x18\x14 \x01(\x04R\rexpectedInode\"\xfd\x04\n" +
+	"\x0eexpected_inode\x18\x14 \x01(\x04R\rexpectedInode\"\xa5\x05\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x04R\x0fsourceDirectory\x12\x1f\n" +
 	"\vsource_name\x18\x02 \x01(\fR\n" +
@@ -1795,7 +1805,8 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	" \x01(\v2\x1c.vulcan.namespace.AttributesR\x12movedDirectoryHint\x12.\n" +
 	"\x13source_partition_of\x182 \x01(\x04R\x11sourcePartitionOf\x12'\n" +
 	"\x0fexpected_target\x18\x14 \x01(\x04R\x0eexpectedTarget\x120\n" +
-	"\x14records_both_sources\x18\x15 \x01(\bR\x12recordsBothSources\"c\n" +
+	"\x14records_both_sources\x18\x15 \x01(\bR\x12recordsBothSources\x12&\n" +
+	"\x0ftakes_over_copy\x18( \x01(\bR\rtakesOverCopy\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
 	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\xda\a\n" +

@@ -270,6 +270,7 @@ func (m *Rename) CloneVT() *Rename {
 	r.SourcePartitionOf = m.SourcePartitionOf
 	r.ExpectedTarget = m.ExpectedTarget
 	r.RecordsBothSources = m.RecordsBothSources
+	r.TakesOverCopy = m.TakesOverCopy
 	if rhs := m.SourceName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1031,6 +1032,9 @@ func (this *Rename) EqualVT(that *Rename) bool {
 		return false
 	}
 	if this.RecordsBothSources != that.RecordsBothSources {
+		return false
+	}
+	if this.TakesOverCopy != that.TakesOverCopy {
 		return false
 	}
 	if this.SourcePartitionOf != that.SourcePartitionOf {
@@ -2079,6 +2083,18 @@ func (m *Rename) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.TakesOverCopy {
+		i--
+		if m.TakesOverCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RecordsBothSources {
 		i--
@@ -3185,6 +3201,9 @@ func (m *Rename) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedTarget))
 	}
 	if m.RecordsBothSources {
+		n += 3
+	}
+	if m.TakesOverCopy {
 		n += 3
 	}
 	if m.SourcePartitionOf != 0 {
@@ -5425,6 +5444,26 @@ func (m *Rename) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecordsBothSources = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesOverCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesOverCopy = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourcePartitionOf", wireType)

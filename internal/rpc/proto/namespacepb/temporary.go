@@ -7,6 +7,7 @@ import (
 	"encoding/base32"
 	"math"
 	"regexp"
+	"slices"
 )
 
 // DiscardProcessID is the Remover.ProcessId with which a clone or a restore removes its own incomplete
@@ -31,4 +32,10 @@ func DeriveTemporaryName(finalName string) string {
 // IsTemporaryName reports whether name is a result of NewTemporaryName.
 func IsTemporaryName(name []byte) bool {
 	return bytes.HasPrefix(name, []byte(temporaryPrefix)) && temporaryNamePattern.Match(name)
+}
+
+// MakeKeptName returns the name of a copy that may hold the only version of some data. It is not temporary.
+func MakeKeptName(temporaryName []byte) []byte {
+	const suffix = ".kept"
+	return slices.Concat(temporaryName[:min(len(temporaryName), MaxNameLength-len(suffix))], []byte(suffix))
 }

@@ -2340,7 +2340,9 @@ type ReplaceEntry struct {
 	// Format 3: another partition of the same directory gets the opposite change of its link count.
 	TransfersLink bool `protobuf:"varint,17,opt,name=transfers_link,json=transfersLink,proto3" json:"transfers_link,omitempty"`
 	// Format 5: see Create.is_copy.
-	IsCopy        bool `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	IsCopy bool `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// Format 8: the old entry must have is_copy. See Rename.takes_over_copy.
+	ExpectsCopy   bool `protobuf:"varint,19,opt,name=expects_copy,json=expectsCopy,proto3" json:"expects_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2434,6 +2436,13 @@ func (x *ReplaceEntry) GetTransfersLink() bool {
 func (x *ReplaceEntry) GetIsCopy() bool {
 	if x != nil {
 		return x.IsCopy
+	}
+	return false
+}
+
+func (x *ReplaceEntry) GetExpectsCopy() bool {
+	if x != nil {
+		return x.ExpectsCopy
 	}
 	return false
 }
@@ -3382,7 +3391,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"access_acl\x18\x06 \x01(\fR\taccessAcl\x12\x1f\n" +
 	"\vdefault_acl\x18\a \x01(\fR\n" +
 	"defaultAcl\x12!\n" +
-	"\fclears_mtime\x18\b \x01(\bR\vclearsMtime\"\xed\x02\n" +
+	"\fclears_mtime\x18\b \x01(\bR\vclearsMtime\"\x90\x03\n" +
 	"\fReplaceEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x124\n" +
@@ -3393,7 +3402,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\x12)\n" +
 	"\x10source_directory\x18\x10 \x01(\x04R\x0fsourceDirectory\x12%\n" +
 	"\x0etransfers_link\x18\x11 \x01(\bR\rtransfersLink\x12\x17\n" +
-	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\"\xc3\x02\n" +
+	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\x12!\n" +
+	"\fexpects_copy\x18\x13 \x01(\bR\vexpectsCopy\"\xc3\x02\n" +
 	"\vCreateInode\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +

@@ -757,6 +757,7 @@ func (m *ReplaceEntry) CloneVT() *ReplaceEntry {
 	r.SourceDirectory = m.SourceDirectory
 	r.TransfersLink = m.TransfersLink
 	r.IsCopy = m.IsCopy
+	r.ExpectsCopy = m.ExpectsCopy
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2228,6 +2229,9 @@ func (this *ReplaceEntry) EqualVT(that *ReplaceEntry) bool {
 		return false
 	}
 	if this.IsCopy != that.IsCopy {
+		return false
+	}
+	if this.ExpectsCopy != that.ExpectsCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4644,6 +4648,18 @@ func (m *ReplaceEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectsCopy {
+		i--
+		if m.ExpectsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.IsCopy {
 		i--
 		if m.IsCopy {
@@ -6232,6 +6248,9 @@ func (m *ReplaceEntry) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsCopy {
+		n += 3
+	}
+	if m.ExpectsCopy {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -11687,6 +11706,26 @@ func (m *ReplaceEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCopy = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
