@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	pathpkg "path"
 	"syscall"
 
@@ -54,8 +55,9 @@ func (s snapshotCopy) replaceEmptyRoot(ctx context.Context, tree *snapshotpb.Ent
 		return err
 	}
 	if err := s.publishRoot(ctx, tree, staging); err != nil {
-		return fmt.Errorf("the root directory is incomplete, and /%s has the remaining entries; repeat the restore "+
-			"of this snapshot, or remove all entries of the root directory: %w", staging.Name, err)
+		return &fs.PathError{Op: "restore", Path: "/", Err: fmt.Errorf("%w; the root directory is incomplete, and /%s "+
+			"has the remaining entries; repeat the restore of this snapshot, or remove all entries of the root directory",
+			err, staging.Name)}
 	}
 	return nil
 }
@@ -96,7 +98,7 @@ func (s snapshotCopy) publishRoot(ctx context.Context, tree *snapshotpb.Entry, s
 			_, err = c.LookupEntry(ctx, destination) // An earlier command has moved it.
 		}
 		if err != nil {
-			return fmt.Errorf("move the entry %q: %w", destination.Name, err)
+			return fmt.Errorf("move the entry %q: %w", destination.Name, treeclient.ConvertError(err))
 		}
 	}
 	// The staging directory is removed last, because only it lets a repeated command continue.

@@ -16,9 +16,10 @@ func TestFsckNamesSealedTreeWithLostManifest(t *testing.T) {
 	path, id := f.createBackup()
 	f.RequireCommand("unseal", "/sealed")
 	f.RequireCommand("backup", "release", id)
+	deletedCount := 0
 	f.waitUntil("GC has deleted the manifest", func() bool {
-		f.collectGarbage()
-		return f.countBlockCopies() == 3*3
+		deletedCount += f.collectGarbage()
+		return deletedCount == 3
 	})
 	f.replaceMetadataNodes()
 	f.RequireCommand("backup", "restore", path)
