@@ -56,7 +56,7 @@ func (s snapshotCopy) replaceEmptyRoot(ctx context.Context, tree *snapshotpb.Ent
 	}
 	if err := s.publishRoot(ctx, tree, staging); err != nil {
 		return &fs.PathError{Op: "restore", Path: "/", Err: fmt.Errorf("%w; the root directory is incomplete, and /%s "+
-			"has the remaining entries; repeat the restore of this snapshot, or remove all entries of the root directory",
+			"has the remaining entries; repeat the restore of this snapshot, or empty the root directory",
 			err, staging.Name)}
 	}
 	return nil
@@ -110,7 +110,8 @@ func (s snapshotCopy) publishRoot(ctx context.Context, tree *snapshotpb.Entry, s
 		Remover: &namespacepb.Remover{ProcessId: namespacepb.DiscardProcessID},
 	})
 	if err == nil {
-		_, err = c.Meta.SetAttributes(ctx, c.Caller, ids.RootInode, &namespacepb.AttributeChanges{MtimeNs: &tree.MtimeNs})
+		changes := &namespacepb.AttributeChanges{MtimeNs: &tree.MtimeNs}
+		_, err = c.Meta.SetAttributes(ctx, c.Caller, ids.RootInode, changes)
 	}
 	return err
 }

@@ -10,4 +10,4 @@
 
 **Cost:** Format 8. The cleanup waits while the cluster version is lower.
 
-**Test:** `TestCleanupIgnoresPublishedCloneWithTemporaryName`.
+**Test:** `TestCleanupIgnoresPublishedCloneWithTemporaryName`, `TestOnlyAnUnpublishedCopyCanBeTakenOver`.

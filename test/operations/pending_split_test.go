@@ -26,7 +26,8 @@ func (f fixture) setProjectChangePhase(files *client.Client, phase namespacepb.P
 	request := &namespacepb.SetQuotaRequest{Group: 1, ProjectChange: &namespacepb.ProjectChange{
 		Root: uint64(ids.RootInode), NewProject: uint64(ids.RootInode), Phase: phase,
 	}}
-	_, err := leaderclient.Call(f.t.Context(), clientcore.Get(files).Control.GetRouter(), 1, namespacepb.SetQuota, request)
+	router := clientcore.Get(files).Control.GetRouter()
+	_, err := leaderclient.Call(f.t.Context(), router, 1, namespacepb.SetQuota, request)
 	require.NoError(f.t, err)
 }
 
@@ -134,6 +135,7 @@ func TestOldBackupCommandIsRefusedDuringGrowth(t *testing.T) {
 	request := &backuppb.PrepareRequest{
 		ShardId: 1, Backup: &backuppb.Backup{Id: 1, TimeNanoseconds: time.Now().Add(time.Hour).UnixNano()},
 	}
-	_, err := leaderclient.Call(t.Context(), clientcore.Get(f.Connect(t)).Control.GetRouter(), 1, backuppb.Prepare, request)
+	router := clientcore.Get(f.Connect(t)).Control.GetRouter()
+	_, err := leaderclient.Call(t.Context(), router, 1, backuppb.Prepare, request)
 	require.ErrorContains(t, err, "too old to back up")
 }

@@ -18,7 +18,8 @@ import (
 
 // cleanUpCopies removes the temporary files and trees of sessions that have ended.
 func (l *leader) cleanUpCopies() error {
-	// Earlier formats cannot tell a copy from a tree that a user has renamed. An unused cluster may be importing a backup.
+	// Earlier formats cannot tell a copy from a tree that a user has renamed.
+	// An unused cluster may be importing a backup.
 	if l.getMap().GetClusterVersion() < version.Format8 || l.getMap().CheckUnused() == nil {
 		return nil
 	}

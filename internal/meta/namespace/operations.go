@@ -252,7 +252,8 @@ func (e *execution) planRenameSource(
 			replace.SourceDirectory = newParent
 		}
 	}
-	replace.TransfersLink, replace.ExpectsCopy = e.isLinkTransfer(rename, newParent, source, target), e.isTakeover(rename)
+	replace.TransfersLink = e.isLinkTransfer(rename, newParent, source, target)
+	replace.ExpectsCopy = e.isTakeover(rename)
 	directory, err = e.addEntryStep(replace)
 	return cmp.Or(source, unknownFile), directory, err
 }

@@ -117,7 +117,8 @@ func (c *blockChecker) addManifest(ctx context.Context, root *namespacepb.Attrib
 	}
 	origin := referrer{inode: ids.Inode(root.Inode), isManifest: true}
 	for _, stored := range manifest.GetBlocks() {
-		if err := c.addBlock(ctx, origin, &namespacepb.Extent{Hash: stored.Hash, BlockLength: stored.Length}); err != nil {
+		extent := &namespacepb.Extent{Hash: stored.Hash, BlockLength: stored.Length}
+		if err := c.addBlock(ctx, origin, extent); err != nil {
 			return err
 		}
 	}
