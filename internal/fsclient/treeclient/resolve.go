@@ -166,7 +166,7 @@ func (w *PathWalk) WalkToEnd(
 			return w.Client.Meta.GetDirectoryPermissions(ctx, w.GetDirectory())
 		}
 		state, err := readLast(ctx, entry)
-		if err == nil && state.Attributes.GetHasPendingSave() {
+		if err == nil && state.GetAttributes().GetHasPendingSave() {
 			return w.Client.Files.WaitForAnnouncedSave(ctx, state)
 		}
 		if err != nil || policy == NoFollowLink || !IsSymlink(state) {
