@@ -127,7 +127,7 @@ func (c *Client) HasSnapshots(ctx context.Context, path string) (bool, error) {
 	if err == nil {
 		series, err = snapshot.NewStore(c.tree.Core).ReadSeries(ctx, root.State.Attributes.Inode)
 	}
-	hasSnapshots := len(series.GetSnapshots()) > 0 || series.GetSchedule() != nil
+	hasSnapshots := len(series.GetSnapshots()) > 0 || series.HasSchedule()
 	return hasSnapshots, treeclient.WrapPathError("snapshot", path, err)
 }
 

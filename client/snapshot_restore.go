@@ -97,16 +97,41 @@ func (s snapshotCopy) copyEntry(ctx context.Context, entry *snapshotpb.Entry, de
 func (s snapshotCopy) copyChildren(
 	ctx context.Context, directory *snapshotpb.Entry, destination treeclient.Node,
 ) error {
+	readNode := func(ctx context.Context, reference *snapshotpb.BlockReference) (*snapshotpb.Node, error) {
+		node, err := s.source.ReadNode(ctx, reference)
+		if s.acceptLoss(destination, err) {
+			err = snapshottree.ErrSkipNode
+		}
+		return node, err
+	}
 	return s.tasks.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
-		for entry, err := range snapshottree.Entries.ReadItems(ctx, s.source.ReadNode, directory, nil) {
+		for entry, err := range snapshottree.Entries.ReadItems(ctx, readNode, directory, nil) {
 			if err != nil {
 				return err
 			}
 			child := destination.GetChild(string(entry.Name))
-			group.Go(func() error { return child.Path.WrapError("restore", s.copyEntry(ctx, entry, child)) })
+			group.Go(func() error { return child.Path.WrapError("restore", s.copyChild(ctx, entry, child)) })
 		}
 		return nil
 	})
+}
+
+func (s snapshotCopy) acceptLoss(destination treeclient.Node, err error) bool {
+	return err != nil && s.source.AcceptLoss != nil && s.source.AcceptLoss(destination.Path.String(), err)
+}
+
+// copyChild leaves no part of a file whose loss is accepted. A directory can then have lost only its attributes,
+// and stays private with its entries.
+func (s snapshotCopy) copyChild(ctx context.Context, entry *snapshotpb.Entry, destination treeclient.Node) error {
+	err := s.copyEntry(ctx, entry, destination)
+	if !s.acceptLoss(destination, err) {
+		return err
+	} else if entry.IsDirectory() {
+		return nil
+	}
+	s.FileCount.Add(-1)
+	s.ByteCount.Add(-int64(entry.Size))
+	return s.DiscardEntry(ctx, destination.Entry)
 }
 
 func (s snapshotCopy) copyStoredAttributes(

@@ -114,47 +114,6 @@ administrator's credentials.`,
 	return command
 }
 
-func newMirrorRestoreCommand(global *globalOptions) *cobra.Command {
-	var options target.Options
-	var selector mirror.Selector
-	command := &cobra.Command{
-		Use:   "restore TARGET DESTINATION --key-file FILE",
-		Short: "Copy a snapshot from a target into a cluster",
-		Long: `Copy the newest snapshot at TARGET to DESTINATION, and verify every hash.
-DESTINATION must not exist, or must be / in an empty cluster. It appears only when
-it is complete. Run it as root to restore the owners.`,
-		Example: "  vulcan mirror restore s3://offsite/vulcan /runs --key-file mirror.key",
-		Args:    cobra.ExactArgs(2),
-		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
-			options.Location = arguments[0]
-			opened, err := target.Open(ctx, options)
-			if err != nil {
-				return err
-			}
-			root, err := mirror.FindNewestRoot(ctx, opened, selector)
-			if err != nil {
-				return err
-			}
-			report, finish := startTransferBar("restoring")
-			result, err := mirror.RestoreRoot(ctx, opened, root, cluster, arguments[1], report)
-			if finish(); err != nil {
-				return err
-			}
-			return global.printResult(struct {
-				client.CopyResult
-				Snapshot string `json:"snapshot"`
-			}{result, root.Snapshot.Name}, func(output io.Writer) {
-				fmt.Fprintf(output, "restored %s from snapshot %s of %s, as of %s\n",
-					formatTreeSize(result.FileCount, result.DirectoryCount, result.Bytes), root.Snapshot.Name,
-					formatPath(string(root.Path)), root.GetTime().Format(time.RFC3339))
-			})
-		}),
-	}
-	addTargetFlags(command, &options)
-	addSelectorFlags(command, &selector)
-	return command
-}
-
 // withTarget makes command run on the existing target that its first argument names. It needs no cluster.
 func withTarget(
 	command *cobra.Command, run func(ctx context.Context, opened *target.Target, arguments []string) error,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"path"
 	"time"
 
@@ -82,11 +83,30 @@ a push runs.`,
 	addMirrorPathFlag(command, &directory)
 	return withTarget(command, func(ctx context.Context, opened *target.Target, names []string) error {
 		result, err := mirror.DeleteSnapshots(ctx, opened, directory, names)
+		if len(result.Outdated) > 0 {
+			if err := global.recordOutdatedSeries(ctx, opened.Location, result.Outdated); err != nil {
+				slog.Warn("the newest snapshot of a directory is deleted, and its cluster may report too low a lag "+
+					"until the next push", "error", err)
+			}
+		}
 		if err != nil {
 			return err
 		}
 		return global.printResult(result, func(output io.Writer) { writeMirrorDeletion(output, result) })
 	})
+}
+
+func (o *globalOptions) recordOutdatedSeries(
+	ctx context.Context, location string, outdated []mirror.OutdatedSeries,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	cluster, err := o.connectClient(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return mirror.RecordOutdatedSeries(ctx, cluster, location, outdated)
 }
 
 func newMirrorUnlockCommand(global *globalOptions) *cobra.Command {

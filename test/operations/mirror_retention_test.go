@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/mirror"
 )
@@ -167,4 +168,52 @@ func TestMirrorVerifyIgnoresSnapshotThatIsDeletedMeanwhile(t *testing.T) {
 		require.Empty(t, result.Damaged)
 		require.Equal(t, []string{"tuesday"}, f.listMirroredNames())
 	}
+}
+
+func TestMirrorLagsAfterDeletionOfItsNewestSnapshot(t *testing.T) {
+	f := startMirrorFixture(t)
+	getLagSeconds := func() float64 {
+		return decodeOutput[[]struct {
+			LagSeconds float64 `json:"lag_seconds"`
+		}](t, f.RequireCommand("mirror", "status", "--json"))[0].LagSeconds
+	}
+	for _, name := range []string{"monday", "tuesday", "wednesday"} {
+		f.pushNewFile(name)
+	}
+	f.requireMirror("delete", "TARGET", "monday")
+	require.Zero(t, getLagSeconds())
+	f.requireMirror("delete", "TARGET", "wednesday")
+	require.Positive(t, getLagSeconds())
+	f.requireMirror("push", "/data", "TARGET")
+	require.Zero(t, getLagSeconds())
+}
+
+func TestMirrorRestoreSkipsOnlyEntriesWithDamagedBlocks(t *testing.T) {
+	f, ctx := startMirrorFixture(t), t.Context()
+	for _, path := range []string{"/data", "/data/intact", "/data/lost"} {
+		writeFiles(t, f.files, path, 3)
+	}
+	f.createSnapshot("/data", "monday")
+	f.requireMirror("push", "/data", "TARGET")
+	opened := f.openTarget()
+	root, err := mirror.FindNewestRoot(ctx, opened, mirror.Selector{})
+	require.NoError(t, err)
+	lost, err := snapshottree.Entries.FindItem(ctx, mirror.NewNodeReader(opened), root.Snapshot.Root, []byte("lost"))
+	require.NoError(t, err)
+	require.NoError(t, opened.DeleteBlock(ctx, block.Hash(lost.Contents.Hash)))
+	require.NoError(t, opened.PutBlock(ctx, block.Sum(generateContents("/data/1")), []byte("corrupt")))
+
+	f.requireMirrorFailure(1, "--skip-damaged restores", "restore", "TARGET", "/copy")
+	result := f.RunCommand(f.makeArguments("restore", "TARGET", "/copy", "--skip-damaged", "--json")...)
+	require.Equal(t, 3, result.ExitCode, "%+v", result)
+	report := decodeOutput[struct {
+		FileCount int `json:"file_count"`
+		Failures  []struct{ Path string }
+	}](t, result.Stdout)
+	require.Equal(t, []struct{ Path string }{{"/copy/1"}, {"/copy/lost"}}, report.Failures)
+	require.Equal(t, 5, report.FileCount)
+	for _, path := range []string{"/data/1", "/data/lost/0", "/data/lost/1", "/data/lost/2"} {
+		require.NoError(t, f.files.RemoveAll(ctx, path))
+	}
+	require.Equal(t, f.computeDigest("/data"), f.computeDigest("/copy"))
 }

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -169,6 +170,9 @@ func seekKey[T any](sorted []T, getKey func(T) []byte, startKey []byte) []T {
 	return sorted[index:]
 }
 
+// ErrSkipNode is the error with which a NodeReader makes ReadItems omit the items below a node.
+var ErrSkipNode = errors.New("the tree block is skipped")
+
 // ReadItems yields the list of owner, from the last item whose key is at most startKey, or else from the first.
 // An error ends the sequence.
 func (l List[T]) ReadItems(
@@ -182,7 +186,9 @@ func (l List[T]) ReadItems(
 				if c.skipElement(); !yield(next.item, nil) {
 					return
 				}
-			} else if err := c.expandNode(ctx, startKey); err != nil {
+			} else if err := c.expandNode(ctx, startKey); errors.Is(err, ErrSkipNode) {
+				c.skipElement()
+			} else if err != nil {
 				yield(next.item, err)
 				return
 			}

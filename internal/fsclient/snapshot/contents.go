@@ -16,6 +16,9 @@ type Source struct {
 	ReadNode snapshottree.NodeReader
 	// StoreBlock makes a data block durable in the cluster, with a stamp of at least epoch (G1).
 	StoreBlock func(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error
+	// AcceptLoss, unless it is nil, reports whether the restore continues without the entry at path, or without some
+	// entries of that directory, after err. It is called concurrently.
+	AcceptLoss func(path string, err error) bool
 }
 
 // GetSource returns the source of the cluster's own snapshots, which copies no data.

@@ -32,6 +32,15 @@ func applyMirrorUpdate(
 ) (refusal any, _ error) {
 	changed := update.GetSetMirror()
 	location := cmp.Or(changed.GetLocation(), update.GetRemoveMirror())
+	if update.LowersPushedTime {
+		known := series.FindMirror(location)
+		if known == nil {
+			return fserr.New(fserr.NotFound, "the directory has no mirror at %s", location), nil
+		}
+		known.PushedTimeNs = min(known.PushedTimeNs, changed.GetPushedTimeNs())
+		encoded, err := series.MarshalVT()
+		return nil, errors.Join(err, batch.Set(seriesKey, encoded, nil))
+	}
 	if changed != nil && changed.ActiveSnapshot != "" && series.FindSnapshot(changed.ActiveSnapshot) == nil {
 		return fserr.New(fserr.NotFound, "snapshot %q is deleted", changed.ActiveSnapshot), nil
 	}

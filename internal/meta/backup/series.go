@@ -49,8 +49,12 @@ func (s *Service) updateSeries(ctx context.Context, update *snapshotpb.Update) (
 		return nil, fserr.New(fserr.Denied, "snapshot schedules need an administrator's credentials")
 	}
 	clusterMap := s.options.GetMap()
-	if clusterMap == nil || clusterMap.Record().GetClusterVersion() < version.Format6 {
-		return nil, fserr.New(fserr.Unavailable, "snapshots need cluster version %d", version.Format6)
+	requiredFormat := version.Format6
+	if update.LowersPushedTime {
+		requiredFormat = version.Format8
+	}
+	if clusterMap == nil || clusterMap.Record().GetClusterVersion() < requiredFormat {
+		return nil, fserr.New(fserr.Unavailable, "snapshots need cluster version %d", requiredFormat)
 	}
 	m, term, err := s.confirmLeadership(ctx, uint32(clusterMap.GetShard(ids.Inode(update.Directory).Slot())))
 	if err != nil {

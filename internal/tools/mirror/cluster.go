@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -46,4 +47,21 @@ func NewPush(ctx context.Context, cluster *client.Client, directory string) (Pus
 		}
 	}
 	return push, err
+}
+
+// RecordOutdatedSeries makes the lag that cluster reports for the target at location count from the snapshots that
+// remain there.
+func RecordOutdatedSeries(
+	ctx context.Context, cluster *client.Client, location string, outdated []OutdatedSeries,
+) (err error) {
+	core := clientcore.Get(cluster)
+	for _, series := range outdated {
+		if series.ClusterID != core.Control.GetMap().Record().GetClusterId() {
+			err = errors.Join(err, fmt.Errorf("the configuration is not that of cluster %s", series.ClusterID))
+		} else {
+			store := snapshot.NewStore(core)
+			err = errors.Join(err, store.LowerPushedTime(ctx, series.Directory, location, series.NewestTimeNs))
+		}
+	}
+	return err
 }

@@ -18,6 +18,33 @@ import (
 type DeleteResult struct {
 	SnapshotCount int `json:"snapshot_count"`
 	BlockCount    int `json:"block_count"`
+	// Outdated has the series that have lost their newest snapshot at the target.
+	Outdated []OutdatedSeries `json:"-"`
+}
+
+// OutdatedSeries is a series of which its cluster records a newer snapshot than the target has.
+type OutdatedSeries struct {
+	ClusterID string
+	Directory uint64
+	// NewestTimeNs is the time of the newest remaining snapshot, or 0.
+	NewestTimeNs int64
+}
+
+// listOutdatedSeries takes roots in the order of their IDs.
+func listOutdatedSeries(roots []Root, isDeleted map[string]bool) (outdated []OutdatedSeries) {
+	remainingTimes, isOutdated := make(map[OutdatedSeries]int64), make(map[OutdatedSeries]bool)
+	for _, root := range roots {
+		series := OutdatedSeries{ClusterID: root.GetClusterId(), Directory: root.GetSeries()}
+		if isOutdated[series] = isDeleted[root.ID] && root.Err == nil; !isDeleted[root.ID] {
+			remainingTimes[series] = root.GetSnapshot().GetTimeNs()
+		}
+	}
+	for series, isSelected := range isOutdated {
+		if series.NewestTimeNs = remainingTimes[series]; isSelected {
+			outdated = append(outdated, series)
+		}
+	}
+	return outdated
 }
 
 // DeleteSnapshots deletes the snapshots with names, which may be empty, and then all unreferenced blocks.
@@ -59,7 +86,7 @@ func deleteRoots(ctx context.Context, target Target, roots, deleted []Root) (res
 			}
 		}
 	}
-	result.SnapshotCount = len(isDeleted)
+	result.SnapshotCount, result.Outdated = len(isDeleted), listOutdatedSeries(roots, isDeleted)
 	roots = slices.DeleteFunc(slices.Clone(roots), func(root Root) bool { return isDeleted[root.ID] })
 	result.BlockCount, err = pruneBlocks(ctx, target, roots)
 	return result, err

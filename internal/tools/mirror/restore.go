@@ -1,9 +1,14 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
+	"slices"
+	"strings"
+	"sync"
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/block"
@@ -42,6 +47,50 @@ func RestoreRoot(
 	ctx context.Context, target Target, root Root, cluster *client.Client, destination string,
 	reportProgress func(Totals),
 ) (client.CopyResult, error) {
+	result, err := restoreTree(ctx, target, root, cluster, destination, reportProgress, nil)
+	if isDamage(err) {
+		err = fmt.Errorf("%w; --skip-damaged restores the other files", err)
+	}
+	return result, err
+}
+
+// DamagedEntry is a file that a restore has omitted, or a directory that lacks entries or its attributes.
+type DamagedEntry struct {
+	Path string
+	Err  error
+}
+
+// RestoreIntactEntries is like RestoreRoot, but omits what needs a damaged block. destination must be absent.
+func RestoreIntactEntries(
+	ctx context.Context, target Target, root Root, cluster *client.Client, destination string,
+	reportProgress func(Totals),
+) (result client.CopyResult, damaged []DamagedEntry, err error) {
+	if path.Join("/", destination) == "/" {
+		return result, nil, errors.New("a partial tree cannot replace the root directory; name a new directory")
+	}
+	var mu sync.Mutex
+	var listErr error
+	acceptLoss := func(path string, err error) bool {
+		if !isDamage(err) {
+			return false
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if listErr == nil {
+			_, listErr = target.ListRecords(ctx) // A target that is no longer mounted lacks every block.
+		}
+		damaged = append(damaged, DamagedEntry{path, err})
+		return listErr == nil
+	}
+	result, err = restoreTree(ctx, target, root, cluster, destination, reportProgress, acceptLoss)
+	slices.SortFunc(damaged, func(a, b DamagedEntry) int { return strings.Compare(a.Path, b.Path) })
+	return result, damaged, cmp.Or(listErr, err)
+}
+
+func restoreTree(
+	ctx context.Context, target Target, root Root, cluster *client.Client, destination string,
+	reportProgress func(Totals), acceptLoss func(path string, err error) bool,
+) (client.CopyResult, error) {
 	// The snapshot lacks the permissions of its ancestors, which may have kept it private.
 	if err := cluster.MkdirAll(ctx, path.Dir(path.Join("/", destination)), 0o700); err != nil {
 		return client.CopyResult{}, err
@@ -64,7 +113,7 @@ func RestoreRoot(
 		defer bufpool.Put(data)
 		return blocks.Put(ctx, hash, data, epoch)
 	}
-	source := snapshot.Source{ReadNode: NewNodeReader(target), StoreBlock: storeBlock}
+	source := snapshot.Source{ReadNode: NewNodeReader(target), StoreBlock: storeBlock, AcceptLoss: acceptLoss}
 	result, err := clientcore.RestoreSnapshot(ctx, cluster, source, root.Snapshot, destination)
 	return result.(client.CopyResult), err
 }

@@ -476,9 +476,11 @@ type Update struct {
 	// With publish and compact: the lengths of the blocks in the mark set.
 	MarkedBytes uint64 `protobuf:"varint,9,opt,name=marked_bytes,json=markedBytes,proto3" json:"marked_bytes,omitempty"`
 	// With publish and set_schedule.
-	Path          []byte `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Path []byte `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
+	// With set_mirror, from format 8: only pushed_time_ns of an existing record changes, and only to a lower value.
+	LowersPushedTime bool `protobuf:"varint,18,opt,name=lowers_pushed_time,json=lowersPushedTime,proto3" json:"lowers_pushed_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -614,6 +616,13 @@ func (x *Update) GetPath() []byte {
 		return x.Path
 	}
 	return nil
+}
+
+func (x *Update) GetLowersPushedTime() bool {
+	if x != nil {
+		return x.LowersPushedTime
+	}
+	return false
 }
 
 type isUpdate_Action interface {
@@ -966,7 +975,7 @@ const file_snapshotpb_series_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06series\x18\x02 \x01(\x04R\x06series\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x125\n" +
-	"\bsnapshot\x18\x04 \x01(\v2\x19.vulcan.snapshot.SnapshotR\bsnapshot\"\xf0\x03\n" +
+	"\bsnapshot\x18\x04 \x01(\v2\x19.vulcan.snapshot.SnapshotR\bsnapshot\"\x9e\x04\n" +
 	"\x06Update\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12+\n" +
 	"\x11expected_revision\x18\x02 \x01(\x06R\x10expectedRevision\x12\x0e\n" +
@@ -981,7 +990,8 @@ const file_snapshotpb_series_proto_rawDesc = "" +
 	"\rremove_mirror\x18\x11 \x01(\tH\x00R\fremoveMirror\x12!\n" +
 	"\fmarked_bytes\x18\t \x01(\x04R\vmarkedBytes\x12\x12\n" +
 	"\x04path\x18\n" +
-	" \x01(\fR\x04pathB\b\n" +
+	" \x01(\fR\x04path\x12,\n" +
+	"\x12lowers_pushed_time\x18\x12 \x01(\bR\x10lowersPushedTimeB\b\n" +
 	"\x06action\"7\n" +
 	"\tMarkChunk\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +

@@ -166,6 +166,7 @@ func (m *Update) CloneVT() *Update {
 	r.ExpectedRevision = m.ExpectedRevision
 	r.Id = m.Id
 	r.MarkedBytes = m.MarkedBytes
+	r.LowersPushedTime = m.LowersPushedTime
 	if m.Action != nil {
 		r.Action = m.Action.(interface{ CloneVT() isUpdate_Action }).CloneVT()
 	}
@@ -583,6 +584,9 @@ func (this *Update) EqualVT(that *Update) bool {
 		return false
 	}
 	if string(this.Path) != string(that.Path) {
+		return false
+	}
+	if this.LowersPushedTime != that.LowersPushedTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1298,6 +1302,18 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.LowersPushedTime {
+		i--
+		if m.LowersPushedTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Path) > 0 {
 		i -= len(m.Path)
 		copy(dAtA[i:], m.Path)
@@ -1860,6 +1876,9 @@ func (m *Update) SizeVT() (n int) {
 	l = len(m.Path)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LowersPushedTime {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3442,6 +3461,26 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Action = &Update_RemoveMirror{RemoveMirror: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowersPushedTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LowersPushedTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package target
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -22,9 +23,13 @@ import (
 
 const (
 	descriptorKey = "vulcan-mirror.json"
-	targetFormat  = 1
-	keyFilePrefix = "vulcan-mirror-key-1:"
+	// descriptorCopyKey has the same bytes, because no object can be read without the salt.
+	descriptorCopyKey = "vulcan-mirror.copy.json"
+	targetFormat      = 1
+	keyFilePrefix     = "vulcan-mirror-key-1:"
 )
+
+var errKeyMismatch = errors.New("is not its key, or its file " + descriptorKey + " is damaged")
 
 // descriptor is the only object that is not encrypted.
 type descriptor struct {
@@ -34,17 +39,34 @@ type descriptor struct {
 	KeyCheck []byte `json:"key_check"`
 }
 
+// loadKeys uses the first intact descriptor. If options.CanInitialize is set, it restores the other one.
 func (t *Target) loadKeys(ctx context.Context, options Options) error {
 	encoded, err := t.backend.getObject(ctx, descriptorKey)
-	if errors.Is(err, fs.ErrNotExist) {
+	encodedCopy, copyErr := t.backend.getObject(ctx, descriptorCopyKey)
+	if errors.Is(err, fs.ErrNotExist) && errors.Is(copyErr, fs.ErrNotExist) {
 		if err := t.initializeTarget(ctx, options); err != nil {
 			return err
 		}
 		encoded, err = t.backend.getObject(ctx, descriptorKey)
+	} else if errors.Is(err, fs.ErrNotExist) && copyErr != nil {
+		return copyErr
 	}
-	if err != nil {
+	isAbsent, otherKey := errors.Is(err, fs.ErrNotExist), descriptorCopyKey
+	if t.intactDescriptorKey = descriptorKey; err == nil {
+		err = t.decodeDescriptor(encoded, options)
+	}
+	isMismatch := errors.Is(err, errKeyMismatch) // It may be the only descriptor of another key, so it stays.
+	if copyErr == nil && (isAbsent || isMismatch || errors.Is(err, ErrDamaged)) {
+		t.intactDescriptorKey, otherKey, encoded, encodedCopy = descriptorCopyKey, descriptorKey, encodedCopy, encoded
+		err = t.decodeDescriptor(encoded, options)
+	}
+	if err != nil || !options.CanInitialize || isMismatch || bytes.Equal(encoded, encodedCopy) {
 		return err
 	}
+	return t.backend.putObject(ctx, otherKey, encoded, false)
+}
+
+func (t *Target) decodeDescriptor(encoded []byte, options Options) error {
 	var stored descriptor
 	if err := json.Unmarshal(encoded, &stored); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrDamaged, descriptorKey, err)
@@ -58,7 +80,7 @@ func (t *Target) loadKeys(ctx context.Context, options Options) error {
 	}
 	t.keys = newKeySet(masterKey, stored.Salt)
 	if _, err := t.keys.openObject(descriptorKey, stored.KeyCheck); err != nil {
-		return fmt.Errorf("%s is not its key, or its file %s is damaged", options.KeyFile, descriptorKey)
+		return fmt.Errorf("%s %w", options.KeyFile, errKeyMismatch)
 	}
 	return nil
 }

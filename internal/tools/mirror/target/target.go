@@ -73,6 +73,8 @@ type Target struct {
 
 	backend *retryingBackend
 	keys    *keySet
+	// intactDescriptorKey is the object from which keys derive.
+	intactDescriptorKey string
 	// limiter is nil if the rate is unlimited.
 	limiter *rate.Limiter
 }
@@ -258,8 +260,8 @@ func (t *Target) ListRecords(ctx context.Context) (names []string, _ error) {
 		}
 		names = append(names, string(name))
 	}
-	if err := t.backend.statObject(ctx, descriptorKey); errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("the target %s has disappeared: it lacks %s", t.Location, descriptorKey)
+	if err := t.backend.statObject(ctx, t.intactDescriptorKey); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("the target %s has disappeared: it lacks %s", t.Location, t.intactDescriptorKey)
 	} else if err != nil {
 		return nil, t.wrapError("list", "records", err)
 	}

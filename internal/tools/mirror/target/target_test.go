@@ -108,6 +108,7 @@ func TestOpenRefusesOtherKeysAndLocations(t *testing.T) {
 	requireError(Options{Location: "ftp://name"}, "expected a directory or s3://")
 	requireError(Options{Location: "s3://name", S3Endpoint: "no-scheme"}, "--s3-endpoint")
 	require.NoError(t, os.Remove(filepath.Join(options.Location, descriptorKey)))
+	require.NoError(t, os.Remove(filepath.Join(options.Location, descriptorCopyKey)))
 	requireError(options, "is damaged")
 }
 
@@ -186,4 +187,24 @@ func TestListingFailsAfterTargetHasDisappeared(t *testing.T) {
 	require.NoError(t, os.RemoveAll(opened.Location))
 	_, err := opened.ListRecords(t.Context())
 	require.ErrorContains(t, err, "has disappeared")
+}
+
+func TestTargetSurvivesLossOfEitherDescriptor(t *testing.T) {
+	options := newDirectoryOptions(t)
+	require.NoError(t, openTarget(t, options).PutRecord(t.Context(), "root", nil))
+	readOptions := Options{Location: options.Location, KeyFile: options.KeyFile}
+	for _, damageFile := range []func(path string) error{
+		os.Remove,
+		func(path string) error { return os.Truncate(path, 10) },
+	} {
+		for _, key := range []string{descriptorKey, descriptorCopyKey} {
+			require.NoError(t, damageFile(filepath.Join(options.Location, key)))
+			require.Equal(t, []string{"root"}, requireValue(openTarget(t, readOptions).ListRecords(t.Context())))
+			openTarget(t, options)
+		}
+	}
+	path, otherDescriptor := filepath.Join(options.Location, descriptorKey), []byte(`{"format": 1}`)
+	require.NoError(t, os.WriteFile(path, otherDescriptor, 0o600))
+	require.Equal(t, []string{"root"}, requireValue(openTarget(t, options).ListRecords(t.Context())))
+	require.Equal(t, otherDescriptor, requireValue(os.ReadFile(path)))
 }

@@ -1,0 +1,13 @@
+# Owners and compute nodes could suppress or delete scheduled snapshots
+
+- **Found by** an independent model that tested release 0.6.0.
+- **Symptom.** Snapshots with future `auto-` names made `snapshot run` do nothing (also tenants-14). Any unscoped client key could delete a
+  scheduled snapshot (K96).
+- **Cause.** The run tested only the name, and only the client checked who deletes.
+- **Fix.** For a client key, the leader refuses such names, the deletion of a scheduled snapshot, and the replacement of the marks of its
+  series. It checks the revision that the update expects, so applying the log is unchanged. The run adds a suffix if a snapshot of release
+  0.6.0 has the name. An owner can still reach the limit of pinned bytes, which fails the run visibly.
+- **Rejected.** Refusing only the deletion. An empty compaction releases the same blocks.
+- **Cost.** The blocks of a snapshot that an owner deletes from such a series stay until the next `snapshot run`. Each scheduled creation
+  compacts the marks, as each expiry already did.
+- **Test.** `TestClientCredentialsCannotRemoveScheduledSnapshot`, `TestScheduleIgnoresOtherSnapshotWithItsName`
