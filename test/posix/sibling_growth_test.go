@@ -82,3 +82,13 @@ unread_count = count_missing_bytes(reader)
 mapping[tail_offset - 1] = ord("M")  # Its writeback has the whole page.
 mapping.flush()
 send_line("%d %d" % (unread_count, count_missing_bytes(os.open(remote_path, os.O_RDONLY))))`
+
+
+func TestTruncationDropsTheStoresOfASibling(t *testing.T) {
+	require.Equal(t, "M", runMappedWorkers(t, newFixture(t, startCluster(t)), "file", `
+mapped_descriptor, writer = open_file(), open_file()
+mapping = mmap.mmap(mapped_descriptor, 0)
+mapping[0] = mapping[2 * page_bytes] = ord("M")
+os.ftruncate(writer, page_bytes)
+report_call(os.fsync, mapped_descriptor)`))
+}

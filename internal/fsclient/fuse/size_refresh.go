@@ -3,7 +3,6 @@ package fuse
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
@@ -47,7 +46,7 @@ func (c kernelCache) RaiseSize(viewID uint64, size int64) {
 
 // ReadSize asks a child for the kernel's size of the node.
 func (c kernelCache) ReadSize(ctx context.Context, viewID uint64) (int64, error) {
-	request := cachehelper.Request{Operation: cachehelper.LowerSize, Offset: math.MaxInt64}
+	request := cachehelper.Request{Operation: cachehelper.ReadSize}
 	return c.fs.runHelperCall(ctx, nodeID(viewID), helperCall{Request: request})
 }
 

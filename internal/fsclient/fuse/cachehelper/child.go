@@ -49,6 +49,8 @@ const (
 	WriteBack
 	// ReadPages reads each page of the Length bytes at Offset.
 	ReadPages
+	// ReadSize changes nothing. A READ needs it while calls of LowerSize wait for its pages.
+	ReadSize
 	operationCount
 )
 
