@@ -127,6 +127,7 @@ Idle machine, 8 mounts, three alternating runs. The first run before the change 
 
 ## Large reads and the detection of scans
 
-A scan is detected from the completions of its requests, which may be 512 KiB out of order. One large `read` has more in flight. Six scans of 68 MiB
+A scan is detected from the completions of its requests, which could be 512 KiB out of order. One large `read` has more in flight. Six scans of 68 MiB
 got 3 or 4 batches each with reads of 128 KiB, and 1 to 4 with reads of 8 MiB. A test that read the file with `io.ReadAll` often got none.
-A tolerance that follows the size of the requests was not tried.
+A trace showed the cause (K168): requests grow to 1 MiB, so after one swapped pair the scan's end stayed a whole request behind, and no later one continued it.
+The tolerance is now at least four times the length of the request, and the test reads with `io.ReadAll` again. `TestSwappedLargeRequestsContinueAScan` has the swap.

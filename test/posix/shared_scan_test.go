@@ -101,15 +101,7 @@ func TestWatchReportsOneOpenOfALongScan(t *testing.T) {
 		_, err = unix.InotifyAddWatch(watcher, watchedPath, unix.IN_OPEN|unix.IN_CLOSE_NOWRITE)
 		require.NoError(t, err)
 		file := openFile(t, filepath.Join(root, name), os.O_RDONLY)
-		// The many requests of one large read complete in any order, which the mount need not take for a scan.
-		buffer := make([]byte, mebibyte/8)
-		for offset := 0; offset < len(content); offset += len(buffer) {
-			_, err := file.ReadAt(buffer, int64(offset))
-			require.NoError(t, err)
-			requireSameBytes(t, content[offset:][:len(buffer)], string(buffer))
-		}
-		_, err = file.ReadAt(buffer, int64(len(content)))
-		require.ErrorIs(t, err, io.EOF)
+		requireSameBytes(t, content, readWholeFile(t, file))
 		// The loader starts in the background, and serves only an open file. It skips the second, which has a watch.
 		waitUntil(t, "a batch is loaded", func() bool {
 			return f.readMetric(t, 1, "vulcan_mount_page_batches_total") > 0

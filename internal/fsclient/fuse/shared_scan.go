@@ -19,8 +19,9 @@ const (
 	maxBatchBytes = 16 << 20
 	// minUnsharedScanBytes is the length from which any scan gets batches.
 	minUnsharedScanBytes = maxBatchBytes
-	// maxReorderBytes is the distance from the end of a scan within which a READ continues it.
+	// A READ continues a scan within maxReorderBytes of its end, or within maxReorderCount times its own length.
 	maxReorderBytes = 512 << 10
+	maxReorderCount = 4
 	// A new scan replaces the current one after maxUnrelatedReadCount consecutive requests elsewhere.
 	maxUnrelatedReadCount = 64
 )
@@ -42,7 +43,7 @@ type sharedScan struct {
 func (s *sharedScan) recordRead(handleID uint64, offset, length int64) (batchOffset, batchLength int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if max(offset-s.end, s.end-(offset+length)) > maxReorderBytes {
+	if max(offset-s.end, s.end-(offset+length)) > max(maxReorderBytes, maxReorderCount*length) {
 		if s.credit--; s.credit >= 0 {
 			return 0, 0
 		}

@@ -38,3 +38,15 @@ func TestRandomReadsNeitherGetBatchesNorEndAScan(t *testing.T) {
 		require.Zero(t, batchLength)
 	}), 0.02)
 }
+
+func TestSwappedLargeRequestsContinueAScan(t *testing.T) {
+	scan, batchBytes := new(sharedScan), int64(0)
+	for index := range int64(minUnsharedScanBytes / maxRequestBytes) {
+		if index >= 8 {
+			index ^= 1
+		}
+		_, batchLength := scan.recordRead(1, index*maxRequestBytes, maxRequestBytes)
+		batchBytes += batchLength
+	}
+	require.EqualValues(t, maxBatchBytes, batchBytes)
+}
