@@ -8,5 +8,10 @@
 - **Why it was rare, by reading.** The save of a killed process has a deadline. But the exit does not wait for the writeback, so the
   parent can reap the process before the mount reads its status in `/proc`. The stacks of the mounts have not been captured.
 - **Fix.** On those kernels, the first announced mapping subscribes to the exit events of the process connector.
-- **Still open** where the connector is unavailable, or the writeback is over 2 s late. An unknown status counts as a normal exit,
-  because the next job would otherwise read stale data.
+- **A late event, by reading (K170).** `do_exit` sends that event only after the parent can reap the process. A preempted exit can thus follow the RELEASE,
+  so the close checks again after 250 ms. No test can hold an exit there.
+- **No deadline (K106).** An unknown status counts as a normal exit, because the next job would otherwise read stale data. After a normal exit, calls by name on any
+  mount waited for the whole outage. They now give `EIO` after `client.timeout`, but not before a killed job's save has reached its deadline. The save continues.
+  `TestOutages/WaitForAnEndedMappingEndsWithinTheTimeout` checks both mounts.
+- **Still open.** Where the connector is unavailable, or the writeback is over 2 s late, the call gives that `EIO` instead of succeeding at the deadline.
+  Remembering kills for longer would put a deadline on the save of a living worker whose opener was killed long ago.

@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -36,6 +37,7 @@ func TestOutages(t *testing.T) {
 		testSaveOfKilledWriterKeepsNewerVersion,
 		testReaderOpenOfALogEndsWithinTheTimeout,
 		testDatabaseLockSucceedsAfterATimeout,
+		testWaitForAnEndedMappingEndsWithinTheTimeout,
 	)
 }
 
@@ -180,4 +182,26 @@ while True:
 	require.Equal(t, "locked", result)
 	remote := openFile(t, f.b+"/records", unix.O_RDWR)
 	require.ErrorIs(t, setRangeLock(remote, unix.F_SETLK, unix.F_WRLCK, 1, 1), unix.ENOLCK)
+}
+
+func testWaitForAnEndedMappingEndsWithinTheTimeout(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, makeRandomContent(len(t.Name())))
+	job := startUnsavedMapper(t, f, "os.close(output)")
+	resumeStorage := f.pauseStorageNodes(t)
+	defer time.AfterFunc(waitTimeout, resumeStorage).Stop()
+	job.resumeProgram()
+	job.waitForExit()
+	// Until the kernel's RELEASE has arrived, a call returns the saved version.
+	waitUntil(t, "a stat on each mount fails with EIO", func() bool {
+		remoteResult := make(chan error)
+		go func() { remoteResult <- unix.Stat(b, new(unix.Stat_t)) }()
+		localErr, remoteErr := unix.Stat(a, new(unix.Stat_t)), <-remoteResult
+		return errors.Is(localErr, unix.EIO) && errors.Is(remoteErr, unix.EIO)
+	})
+	resumeStorage()
+	waitUntil(t, "the mapping is saved", func() bool {
+		content, err := os.ReadFile(b)
+		return err == nil && string(content) == t.Name()
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -35,7 +36,7 @@ func TestLookupWaitsForARunningWriteback(t *testing.T) {
 	h.writebackMu.RLock()
 	done := make(chan struct{}, 1)
 	go func() {
-		f.WaitForReleases(t.Context())
+		assert.NoError(t, f.WaitForReleases(t.Context()))
 		done <- struct{}{}
 	}()
 	require.Never(t, func() bool { return len(done) > 0 }, 200*time.Millisecond, time.Millisecond)

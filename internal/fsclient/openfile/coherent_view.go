@@ -61,12 +61,9 @@ func (v *View) acceptsCoherentOpensLocked() bool {
 }
 
 // selectCoherentView is SelectView. It returns nil if request needs another kind of view.
-func (f *File) selectCoherentView(ctx context.Context, request ViewRequest) *View {
+func (f *File) selectCoherentView(request ViewRequest) *View {
 	if request.Kind != CoherentView && request.Kind != UpdateView {
 		return nil
-	}
-	if request.Kind == CoherentView && !evaluate(f, f.hasCoherentHandlesLocked) {
-		f.WaitForReleases(ctx)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

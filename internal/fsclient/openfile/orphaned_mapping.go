@@ -42,8 +42,7 @@ func (h *Handle) orphanMapping(ctx context.Context) {
 	orphan := orphanState{versionID: f.getNewestIDLocked(), editCount: w.handOff.editCount}
 	w.orphan = orphan
 	f.mu.Unlock()
-	if h.isMappingKilled() {
-		w.setDeadline(process, time.Now().Add(filedata.CommitTimeout))
+	if h.limitKilledMapping() {
 		return
 	}
 	start := procfs.ReadStart(process)
@@ -57,6 +56,20 @@ func (h *Handle) orphanMapping(ctx context.Context) {
 	if isRunning && w.orphan == orphan {
 		w.orphan.versionID = newestID
 	}
+}
+
+// limitKilledMapping gives the orphaned save of h a deadline, and reports true, if the user of its mappings was killed.
+func (h *Handle) limitKilledMapping() bool {
+	f := h.file
+	f.mu.Lock()
+	w, process := h.view.mapping.copy, h.getMappingProcessLocked()
+	isOrphaned := w != nil && w.isOrphanedLocked()
+	f.mu.Unlock()
+	if !isOrphaned || !h.isMappingKilled() {
+		return false
+	}
+	w.setDeadline(process, time.Now().Add(filedata.CommitTimeout))
+	return true
 }
 
 // saveUnlessOrphaned is Writer.Save that fails with filedata.ErrConflict if the save is orphaned and has missed a
