@@ -67,19 +67,10 @@ def copy_chunks(world: MPI.Intracomm, path: str, options: list[str]) -> None:
         world.Barrier()
         if world.rank < world.size - 1:
             world.recv(source=world.rank + 1)
-    save_error = ""
-    try:
-        os.fsync(descriptor)
-        os.close(descriptor)
-    except OSError as error:
-        save_error = str(error)
+    os.fsync(descriptor)
+    os.close(descriptor)
     if "reverse" in options and world.rank > 0:
         world.send(None, dest=world.rank - 1)
-    if save_error:
-        # An exception would call MPI_Abort, which can hang mpirun while other ranks are in MPI_Finalize.
-        print(save_error, file=sys.stderr, flush=True)
-        MPI.Finalize()
-        sys.exit(1)
 
 
 def check_file(path: str, options: list[str], rank_count: int) -> None:
@@ -97,6 +88,8 @@ def main() -> None:
     else:
         write_file = {"raw": write_raw_file, "hdf5": write_hdf5_file, "copy": copy_chunks}[options[0]]
         write_file(world, arguments[world.rank % len(arguments)], options)
+        # An exception calls MPI_Abort, which can hang mpirun if another rank is in MPI_Finalize.
+        world.Barrier()
 
 
 main()
