@@ -83,7 +83,6 @@ mapping[tail_offset - 1] = ord("M")  # Its writeback has the whole page.
 mapping.flush()
 send_line("%d %d" % (unread_count, count_missing_bytes(os.open(remote_path, os.O_RDONLY))))`
 
-
 func TestTruncationDropsTheStoresOfASibling(t *testing.T) {
 	require.Equal(t, "M", runMappedWorkers(t, newFixture(t, startCluster(t)), "file", `
 mapped_descriptor, writer = open_file(), open_file()

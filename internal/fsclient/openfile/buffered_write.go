@@ -46,7 +46,8 @@ func (v *View) recordPageEditLocked(c change, edited filedata.RangeSet) {
 	switch {
 	case c.blocksPages:
 		v.addRepairLocked(v, v.pages.RecordWrite(edited))
-	case c.isAllocation(): // The kernel zeroes a hole in its pages only after the reply, and a writeback may precede that.
+	case c.isAllocation():
+		// The kernel zeroes a hole in its pages only after the reply, and a writeback may precede that.
 		v.pages.RecordWrite(nil)
 		v.addRepairLocked(v, edited)
 	case !c.isWriteback:

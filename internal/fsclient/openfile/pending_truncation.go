@@ -22,8 +22,11 @@ type pendingTruncation struct {
 	isApplied bool
 }
 
-// beginTruncation must precede a truncation by thread through requestView that shortens w, and finish follow it.
-func (w *workingCopy) beginTruncation(requestView *View, thread procfs.ThreadID) (finish func()) {
+// beginTruncation must precede each edit c through requestView, and finish follow it. It records one that shortens w.
+func (w *workingCopy) beginTruncation(c change, requestView *View) (finish func()) {
+	if !c.isTruncation || c.offset >= w.writer.GetStatus().Size {
+		return func() {}
+	}
 	f := w.file
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -31,7 +34,7 @@ func (w *workingCopy) beginTruncation(requestView *View, thread procfs.ThreadID)
 	for _, v := range f.views {
 		if v.mapping.copy == w && v.mapping.acceptsOpens {
 			if v.mapping.truncation = new(pendingTruncation); v == requestView {
-				v.mapping.truncation.thread = thread
+				v.mapping.truncation.thread = c.actor.Thread
 			}
 			truncations = append(truncations, v.mapping.truncation)
 		}
