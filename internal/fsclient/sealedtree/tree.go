@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"sort"
 	"sync/atomic"
 	"syscall"
@@ -17,7 +18,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// ErrNoManifest means that the tree must be read from the shards: it has no manifest, or the
+// ErrNoManifest means that the tree must be read from the shards: it has no intact manifest, or the
 // client's scope does not cover it.
 var ErrNoManifest = errors.New("the sealed tree has no readable manifest")
 
@@ -163,14 +164,14 @@ func (n *Node) readPages(
 			name, nameLength := protowire.ConsumeBytes(data)
 			encoded, entryLength := protowire.ConsumeBytes(data[max(nameLength, 0):])
 			if nameLength < 0 || entryLength < 0 {
-				return n.newDamageError(protowire.ParseError(min(nameLength, entryLength)))
+				return n.discardManifest(protowire.ParseError(min(nameLength, entryLength)))
 			}
 			if data = data[nameLength+entryLength:]; onlyName != nil && !bytes.Equal(name, onlyName) {
 				continue
 			}
 			entry := new(namespacepb.ManifestEntry)
 			if err := entry.UnmarshalVT(encoded); err != nil {
-				return n.newDamageError(err)
+				return n.discardManifest(err)
 			}
 			visit(name, entry)
 		}
@@ -181,7 +182,7 @@ func (n *Node) readPages(
 func (n *Node) readPage(ctx context.Context, contents *treeContents, page *namespacepb.ManifestPage) ([]byte, error) {
 	if int(page.GetBlockIndex()) >= len(contents.blocks) || page.GetLength() == 0 ||
 		uint64(page.Offset)+uint64(page.Length) > uint64(contents.blocks[page.BlockIndex].Length) {
-		return nil, n.newDamageError(errors.New("a page is outside its block"))
+		return nil, n.discardManifest(errors.New("a page is outside its block"))
 	}
 	stored := contents.blocks[page.BlockIndex]
 	data, err := n.tree.source.ReadBlockRange(ctx, block.Range{
@@ -195,10 +196,14 @@ func (n *Node) readPage(ctx context.Context, contents *treeContents, page *names
 	if err := n.CheckSeal(ctx); err != nil {
 		return nil, err
 	}
-	return nil, n.newDamageError(err)
+	return nil, n.discardManifest(err)
 }
 
-func (n *Node) newDamageError(cause error) error {
-	return fserr.New(fserr.Corrupt, "cannot read the manifest of the sealed directory with inode %d (%v); "+
-		"unseal it and seal it again", n.tree.root, cause)
+// discardManifest makes the tree's readers use the shards, and returns ErrNoManifest.
+func (n *Node) discardManifest(cause error) error {
+	if previous := n.tree.contents.Swap(&treeContents{}); previous == nil || previous.blocks != nil {
+		slog.Warn("the manifest of a sealed tree is damaged, so the shards answer; unseal the tree and seal it again",
+			"inode", n.tree.root, "error", cause)
+	}
+	return ErrNoManifest
 }
