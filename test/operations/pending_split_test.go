@@ -73,8 +73,6 @@ func TestPendingSplitCausesNoSecondRecovery(t *testing.T) {
 	f := startFixtureWithShards(t, 1)
 	f.startPendingSplit()
 	f.continueFromFirstDisk()
-	// A declaration covers only the groups that have noticed the loss, and the new shard may be the last.
-	f.declareLostIfAwaited(f.ListNodes(localcluster.RoleMeta)[1:])
 	files := f.Connect(t)
 	f.finishPendingSplit(files)
 	f.requireHealthy()
