@@ -60,7 +60,9 @@ func changeXattrs(present, expected xattrs, change func(name string, value *stri
 			switch value, isExpected := expected[name]; {
 			case posix.IsACLXattr(name) != isACL:
 			case !isExpected:
-				err = change(name, nil)
+				if err = change(name, nil); errors.Is(err, syscall.ENODATA) {
+					err = nil // Another worker has removed it.
+				}
 			case !exists || value != oldValue:
 				err = change(name, &value)
 			}

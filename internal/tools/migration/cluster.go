@@ -33,7 +33,7 @@ func convertState(name string, state metaclient.State) entry {
 		name: name, id: fileID{inode: stored.GetInode()}, mode: stored.GetMode(), uid: stored.GetUid(),
 		gid: stored.GetGid(), linkCount: uint64(stored.GetLinkCount()), device: uint64(stored.GetDevice()),
 		size: int64(stored.GetSize()), accessTimeNs: stored.GetAtimeNs(), modificationNs: stored.GetMtimeNs(),
-		symlinkTarget: string(state.GetSymlinkTarget()), native: state,
+		changeNs: stored.GetCtimeNs(), symlinkTarget: string(state.GetSymlinkTarget()), native: state,
 	}
 }
 
@@ -94,7 +94,10 @@ func (d clusterDirectory) readXattrs(ctx context.Context, existing entry) (xattr
 		if err == nil && d.client.Caller.ToCredentials().MaySeeXattr(string(name)) {
 			var value []byte
 			value, err = d.client.Meta.GetXattr(ctx, d.client.Caller, ids.Inode(stored.Inode), string(name))
-			values[string(name)] = string(value)
+			if values[string(name)] = string(value); errors.Is(err, syscall.ENODATA) { // It was just removed.
+				delete(values, string(name))
+				err = nil
+			}
 		}
 	}
 	return values, err
@@ -162,14 +165,18 @@ func (d clusterDirectory) makeDirectory(ctx context.Context, name string) (entry
 	return convertState(name, result.ToState()), err
 }
 
-// publishEntry renames what create has made. The cluster removes the temporary names of an ended session.
+func (d clusterDirectory) removeEntry(ctx context.Context, name string, isDirectory bool) error {
+	return d.client.RemoveEntry(ctx, d.getEntryName(name), isDirectory)
+}
+
+// publishEntry renames what create has made under a temporary name with tag.
 func (d clusterDirectory) publishEntry(
-	ctx context.Context, name string, create func(treeclient.EntryName) error,
+	ctx context.Context, name, tag string, run changeRunner, create func(treeclient.EntryName) error,
 ) error {
-	temporary := d.getEntryName(namespacepb.NewTemporaryName())
+	temporary := d.getEntryName(namespacepb.NewTaggedTemporaryName(tag))
 	err := create(temporary)
 	if err == nil {
-		err = d.client.RenameEntry(ctx, temporary, d.getEntryName(name), true)
+		err = run(func() error { return d.client.RenameEntry(ctx, temporary, d.getEntryName(name), true) })
 	}
 	if err != nil {
 		_ = d.client.RemoveEntry(context.WithoutCancel(ctx), temporary, false) // It may not exist.
@@ -178,7 +185,7 @@ func (d clusterDirectory) publishEntry(
 }
 
 func (d clusterDirectory) replaceEntry(
-	ctx context.Context, expected attributes, fill func(io.WriterAt) error,
+	ctx context.Context, expected attributes, fill func(io.WriterAt) error, run changeRunner,
 ) (created entry, _ error) {
 	create := &namespacepb.Create{
 		Mode: expected.getType() | 0o600, Device: uint32(expected.device), IsCopy: true,
@@ -187,7 +194,7 @@ func (d clusterDirectory) replaceEntry(
 	if expected.isSymlink() {
 		create.Mode |= 0o777
 	}
-	err := d.publishEntry(ctx, expected.name, func(temporary treeclient.EntryName) error {
+	err := d.publishEntry(ctx, expected.name, "", run, func(temporary treeclient.EntryName) error {
 		result, err := d.client.CreateEntry(ctx, temporary, create)
 		if err == nil && expected.isRegular() && expected.size > 0 {
 			err = d.writeFile(ctx, result.ToState(), expected.size, fill)
@@ -251,7 +258,7 @@ func (d clusterDirectory) describeLinkTarget(existing entry) string {
 	return strconv.FormatUint(existing.id.inode, 10)
 }
 
-func (d clusterDirectory) replaceWithLink(ctx context.Context, target string, expected entry) error {
+func (d clusterDirectory) replaceWithLink(ctx context.Context, target string, expected entry, run changeRunner) error {
 	inode, err := strconv.ParseUint(target, 10, 64)
 	if err != nil {
 		return err
@@ -264,7 +271,7 @@ func (d clusterDirectory) replaceWithLink(ctx context.Context, target string, ex
 		return err
 	}
 	if err = createLink(d.getEntryName(expected.name)); errors.Is(err, syscall.EEXIST) {
-		return d.publishEntry(ctx, expected.name, createLink)
+		return d.publishEntry(ctx, expected.name, linkTag, run, createLink)
 	}
 	return err
 }

@@ -4,18 +4,15 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
-	"io/fs"
 	"sync/atomic"
-	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // copier is one run of a worker.
@@ -24,6 +21,11 @@ type copier struct {
 	user  posix.Credentials
 	pool  *forkjoin.Pool
 	links linkTable
+
+	startTime time.Time
+	// The second pass copies only the files that deferToSecondPass has recorded.
+	isSecondPass    bool
+	needsSecondPass atomic.Bool
 
 	fileCount, directoryCount, byteCount, unchangedCount, failureCount atomic.Int64
 }
@@ -35,11 +37,18 @@ type copyTask struct {
 	// name is the entry in to, and isParentNew says that this run has created to.
 	name        string
 	isParentNew bool
+	// isNamedDestination is set if the destination argument names the entry, and not its directory.
+	isNamedDestination bool
 	// path is that of the source, and pathHash identifies it below its argument.
 	path     *treeclient.Path
 	pathHash block.Hash
 	// top is the copy of the argument, once that exists.
-	top *entry
+	top *topCopy
+}
+
+type topCopy struct {
+	directory
+	inode uint64
 }
 
 // reportFailure returns err only if it must end the run.
@@ -55,26 +64,49 @@ func (c *copier) reportFailure(ctx context.Context, path *treeclient.Path, err e
 	return nil
 }
 
-// isAssigned reports whether this worker copies a file. All names of an inode belong to one worker.
-func (c *copier) isAssigned(task copyTask) bool {
-	hash := task.pathHash
-	if task.source.linkCount > 1 {
-		hash = block.Sum(binary.BigEndian.AppendUint64(nil, task.source.id.inode))
-	}
+// isAssigned reports whether hash selects this worker.
+func (c *copier) isAssigned(hash block.Hash) bool {
 	return binary.BigEndian.Uint64(hash[:])%uint64(c.WorkerCount) == uint64(c.WorkerIndex)
 }
 
-func (c *copier) copyEntry(ctx context.Context, task copyTask) (err error) {
+func (c *copier) copyEntry(ctx context.Context, task copyTask) error {
+	if task.source.isDirectory() {
+		return c.reportFailure(ctx, task.path, c.copyDirectory(ctx, task))
+	}
+	return c.reportFailure(ctx, task.path, c.copyIfAssigned(ctx, task))
+}
+
+// copyIfAssigned assigns a file by its path or, if it has several names, by its inode. Its link count can change
+// between two workers, which would then leave it to each other. With Options.Verifies, the inode's worker therefore
+// also copies a file with one name unless that is up to date.
+func (c *copier) copyIfAssigned(ctx context.Context, task copyTask) (err error) {
+	hasInode := c.isAssigned(block.Sum(binary.BigEndian.AppendUint64(nil, task.source.id.inode)))
 	switch {
-	case task.source.isDirectory():
-		err = c.copyDirectory(ctx, task)
-	case !c.isAssigned(task):
+	case c.isSecondPass:
+		if isDeferred, err := c.isDeferred(task.source.id); !isDeferred || !hasInode {
+			return err
+		}
+		return c.copyLink(ctx, task)
 	case task.source.linkCount > 1:
-		err = c.copyLink(ctx, task)
-	default:
+		if c.SkipsUnchanged && !task.isParentNew {
+			err = c.recordLinkedDestination(ctx, task)
+		}
+		if err == nil && hasInode {
+			err = c.copyLink(ctx, task)
+		}
+	case c.isAssigned(task.pathHash), hasInode && c.Verifies && !c.isUpToDate(ctx, task):
 		_, err = c.copyLeaf(ctx, task)
 	}
-	return c.reportFailure(ctx, task.path, err)
+	return err
+}
+
+// isUpToDate reports false after an error too, which the copy then reports.
+func (c *copier) isUpToDate(ctx context.Context, task copyTask) bool {
+	present, presentErr := readAttributes(ctx, task.to, task.name)
+	values, err := task.from.readXattrs(ctx, task.source)
+	expected, _ := describeCopy(task.source, values, c.user, c.user.GID) // The path's worker lists what it lacks.
+	return presentErr == nil && err == nil && present.linkCount == 1 && present.seemsCopyOf(expected.entry) &&
+		present.hasPermissionsOf(expected)
 }
 
 // describeCopy reports the extended attributes that the copy of source will lack.
@@ -88,24 +120,6 @@ func (c *copier) describeCopy(ctx context.Context, task copyTask, source entry) 
 	return expected, c.reportFailure(ctx, task.path, err)
 }
 
-func (c *copier) copyLink(ctx context.Context, task copyTask) error {
-	first, isNew, err := c.links.findOrCopy(ctx, task.source.id, func() (firstCopy, error) {
-		copied, err := c.copyLeaf(ctx, task)
-		return firstCopy{copied.id.inode, task.to.describeLinkTarget(copied)}, err
-	})
-	if err != nil || isNew {
-		return err
-	}
-	if present, err := task.to.lookUpEntry(ctx, task.name); err == nil && present.id.inode == first.inode {
-		c.unchangedCount.Add(1)
-		return nil
-	}
-	if err = task.to.replaceWithLink(ctx, first.target, entry{name: task.name, mode: task.source.mode}); err == nil {
-		c.fileCount.Add(1)
-	}
-	return err
-}
-
 // copyLeaf returns the copy of anything but a directory.
 func (c *copier) copyLeaf(ctx context.Context, task copyTask) (entry, error) {
 	expected, err := c.describeCopy(ctx, task, task.source)
@@ -114,11 +128,13 @@ func (c *copier) copyLeaf(ctx context.Context, task copyTask) (entry, error) {
 	}
 	if c.SkipsUnchanged && !task.isParentNew {
 		present, err := readAttributes(ctx, task.to, task.name)
-		// More links than the source has would be those of another file.
-		if err == nil && present.seemsCopyOf(expected.entry) && present.linkCount <= task.source.linkCount &&
-			c.adoptCopy(ctx, task, present, expected) == nil {
-			c.unchangedCount.Add(1)
-			return present.entry, nil
+		if err == nil && present.seemsCopyOf(expected.entry) {
+			if mayKeep, err := c.mayKeepLinkedCopy(present, expected); err != nil {
+				return entry{}, err
+			} else if mayKeep && c.adoptCopy(ctx, task, present, expected) == nil {
+				c.unchangedCount.Add(1)
+				return present.entry, nil
+			}
 		}
 	}
 	var fill func(io.WriterAt) error
@@ -134,7 +150,11 @@ func (c *copier) copyLeaf(ctx context.Context, task copyTask) (entry, error) {
 		expected.size, expected.modificationNs = opened.size, opened.modificationNs
 		fill = func(output io.WriterAt) error { return c.copyContents(ctx, file, opened.size, output) }
 	}
-	copied, err := task.to.replaceEntry(ctx, expected, fill)
+	var copied entry
+	err = c.replaceDestination(ctx, task, func(run changeRunner) (err error) {
+		copied, err = task.to.replaceEntry(ctx, expected, fill, run)
+		return err
+	})
 	if err == nil {
 		err = c.verifyCopy(ctx, task, expected)
 	}
@@ -172,11 +192,25 @@ func (c *copier) verifyCopy(ctx context.Context, task copyTask, expected attribu
 	if !c.Verifies {
 		return nil
 	}
+	err := c.compareCopy(ctx, task, expected)
+	if err != nil && c.WorkerCount > 1 { // The file's second worker may have replaced it meanwhile.
+		err = c.compareCopy(ctx, task, expected)
+	}
+	return err
+}
+
+func (c *copier) compareCopy(ctx context.Context, task copyTask, expected attributes) error {
 	present, err := readAttributes(ctx, task.to, task.name)
 	if err != nil {
 		return err
 	}
-	// Other workers may still change the mtime of a directory.
+	// Other workers may still change the mtime of a directory, and make it writable for themselves.
+	if expected.isDirectory() && c.WorkerCount > 1 && c.user.UID != 0 && present.mode == expected.mode|0o700 {
+		present.mode = expected.mode
+		if acl, hasACL := present.xattrs[posix.AccessACLXattr]; hasACL {
+			present.xattrs[posix.AccessACLXattr] = string(posix.ACL(acl).WithMode(present.mode))
+		}
+	}
 	if !present.hasPermissionsOf(expected) || !expected.isDirectory() && !present.seemsCopyOf(expected.entry) {
 		return errors.New("the destination has not stored the type, size, mtime, owner, mode or extended attributes")
 	}
@@ -194,99 +228,4 @@ func (c *copier) verifyCopy(ctx context.Context, task copyTask, expected attribu
 	}
 	defer copied.Close()
 	return compareContents(ctx, source, copied, expected.size)
-}
-
-// copyDirectory runs in each worker. Each sets the attributes after its own changes, so the last one leaves
-// the mtime of the source.
-func (c *copier) copyDirectory(ctx context.Context, task copyTask) error {
-	expected, err := c.describeCopy(ctx, task, task.source)
-	if err != nil {
-		return err
-	}
-	from, err := task.from.openDirectory(ctx, task.source)
-	if err != nil {
-		return err
-	}
-	defer from.Close()
-	if task.top != nil && isSameDirectory(from, task.to, task.source, *task.top) {
-		return errIntoItself
-	}
-	copied, isNew, err := c.prepareDirectory(ctx, task)
-	if err != nil {
-		return err
-	}
-	if task.top == nil {
-		if task.top = &copied; isSameDirectory(from, task.to, task.source, copied) {
-			return errIntoItself
-		}
-	}
-	to, err := task.to.openDirectory(ctx, copied)
-	if err != nil {
-		return err
-	}
-	defer to.Close()
-	parent := task
-	parent.from, parent.to, parent.isParentNew = from, to, isNew
-	if err := c.copyChildren(ctx, parent); err != nil {
-		return err
-	}
-	present, err := readAttributes(ctx, to, ".")
-	if err == nil && (!present.hasPermissionsOf(expected) || !present.hasTimeOf(expected.entry) || isNew) {
-		err = to.setAttributes(ctx, present, expected)
-	}
-	if err != nil {
-		return err
-	}
-	c.directoryCount.Add(1)
-	return c.verifyCopy(ctx, task, expected)
-}
-
-var errIntoItself = errors.New("the directory would be copied into itself")
-
-// prepareDirectory returns a directory that the user can fill.
-func (c *copier) prepareDirectory(ctx context.Context, task copyTask) (_ entry, isNew bool, _ error) {
-	present, err := attributes{}, fs.ErrNotExist
-	if !task.isParentNew {
-		present, err = readAttributes(ctx, task.to, task.name)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		created, err := task.to.makeDirectory(ctx, task.name)
-		if !errors.Is(err, fs.ErrExist) {
-			return created, true, err
-		}
-		present, err = readAttributes(ctx, task.to, task.name) // Another worker has created it.
-		if err != nil {
-			return entry{}, false, err
-		}
-	} else if err != nil {
-		return entry{}, false, err
-	}
-	if !present.isDirectory() {
-		return entry{}, false, fmt.Errorf("the destination has another type: %w", syscall.ENOTDIR)
-	}
-	if writable := present; c.user.UID != 0 && present.mode&0o700 != 0o700 {
-		writable.mode |= 0o700
-		return present.entry, false, task.to.setAttributes(ctx, present, writable)
-	}
-	return present.entry, false, nil
-}
-
-func (c *copier) copyChildren(ctx context.Context, parent copyTask) error {
-	return c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
-		err := parent.from.listEntries(ctx, func(name string, describe func() (entry, error)) {
-			if namespacepb.IsTemporaryName([]byte(name)) {
-				return
-			}
-			group.Go(func() (err error) {
-				task := parent
-				task.name, task.path = name, parent.path.JoinName(name)
-				task.pathHash = block.Sum(append(task.pathHash[:], name...))
-				if task.source, err = describe(); err != nil {
-					return c.reportFailure(ctx, task.path, err)
-				}
-				return c.copyEntry(ctx, task)
-			})
-		})
-		return c.reportFailure(ctx, parent.path, err)
-	})
 }

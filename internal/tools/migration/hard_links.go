@@ -2,84 +2,90 @@ package migration
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
-	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
-// linkTable remembers the copy of each file that has several names. It is a temporary database, because a
-// tree can have more of them than fit in memory. The zero value is empty.
-type linkTable struct {
-	openOnce  sync.Once
-	directory string
-	database  *pebble.DB
-	openErr   error
-	// running maps the fileID of a source to a channel that is closed when its copy ends.
-	running sync.Map
+// errDeferred leaves a file with several names to the second pass.
+var errDeferred = errors.New("the file needs the second pass")
+
+// describeVersion identifies a source's contents and owner. An inode number alone can be reused during the run.
+func describeVersion(source entry) string {
+	return fmt.Sprint(source.id, source.mode, source.uid, source.gid, source.size, source.modificationNs)
 }
 
-// firstCopy is the inode that the further names must refer to.
-type firstCopy struct {
-	inode  uint64
-	target string
-}
-
-func (t *linkTable) openDatabase() {
-	if t.directory, t.openErr = os.MkdirTemp("", "vulcan-links-"); t.openErr == nil {
-		t.database, t.openErr = pebble.Open(t.directory, &pebble.Options{DisableWAL: true, Logger: quietLogger{}})
+// copyLink copies one name of a file that has several.
+func (c *copier) copyLink(ctx context.Context, task copyTask) error {
+	key := fmt.Sprint("copy ", c.isSecondPass, describeVersion(task.source))
+	first, isNew, err := c.links.findOrCopy(ctx, key, func() (firstCopy, error) {
+		copied, err := c.copyLeaf(ctx, task)
+		return firstCopy{copied.id.inode, task.to.describeLinkTarget(copied)}, err
+	})
+	if errors.Is(err, errDeferred) {
+		return c.deferToSecondPass(task.source.id)
 	}
-}
-
-type quietLogger struct{}
-
-func (quietLogger) Infof(string, ...any)                   {}
-func (quietLogger) Errorf(string, ...any)                  {}
-func (quietLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
-
-// findOrCopy returns the copy of source. It calls copyFile unless such a call has succeeded.
-func (t *linkTable) findOrCopy(
-	ctx context.Context, source fileID, copyFile func() (firstCopy, error),
-) (_ firstCopy, isNew bool, _ error) {
-	if t.openOnce.Do(t.openDatabase); t.openErr != nil {
-		return firstCopy{}, false, fmt.Errorf("create the table of hard links: %w", t.openErr)
+	if err != nil || isNew {
+		return err
 	}
-	done := make(chan struct{})
-	for {
-		other, isBusy := t.running.LoadOrStore(source, done)
-		if !isBusy {
-			break
-		}
-		select {
-		case <-other.(chan struct{}):
-		case <-ctx.Done():
-			return firstCopy{}, false, context.Cause(ctx)
+	counter := &c.unchangedCount
+	if present, lookupErr := task.to.lookUpEntry(ctx, task.name); lookupErr != nil || present.id.inode != first.inode {
+		counter = &c.fileCount
+		err = c.replaceDestination(ctx, task, func(run changeRunner) error {
+			return task.to.replaceWithLink(ctx, first.target, entry{name: task.name, mode: task.source.mode}, run)
+		})
+	}
+	if err == nil && c.Verifies {
+		var expected attributes
+		if expected, err = c.describeCopy(ctx, task, task.source); err == nil {
+			err = c.verifyCopy(ctx, task, expected)
 		}
 	}
-	defer close(done)
-	defer t.running.Delete(source)
-	key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, source.device), source.inode)
-	switch value, closer, err := t.database.Get(key); {
-	case err == nil:
-		defer closer.Close()
-		return firstCopy{binary.BigEndian.Uint64(value), string(value[8:])}, false, nil
-	case !errors.Is(err, pebble.ErrNotFound):
-		return firstCopy{}, false, err
-	}
-	first, err := copyFile()
 	if err == nil {
-		value := append(binary.BigEndian.AppendUint64(nil, first.inode), first.target...)
-		err = t.database.Set(key, value, pebble.NoSync)
+		counter.Add(1)
 	}
-	return first, true, err
+	return err
 }
 
-func (t *linkTable) remove() {
-	if t.database != nil {
-		_ = t.database.Close() // Its contents are no longer needed.
+// Names that an earlier run has linked may now belong to separate sources, which must not all keep that inode.
+// Only the whole tree shows it, so the first pass changes no attribute of such an inode, and a second pass
+// completes the files that need a change.
+
+func (c *copier) deferToSecondPass(source fileID) error {
+	c.needsSecondPass.Store(true)
+	return c.links.setMark(fmt.Sprint("deferred ", source))
+}
+
+func (c *copier) isDeferred(source fileID) (bool, error) {
+	return c.links.hasMark(fmt.Sprint("deferred ", source))
+}
+
+// recordLinkedDestination runs in every worker, because the two sources can belong to different ones.
+func (c *copier) recordLinkedDestination(ctx context.Context, task copyTask) error {
+	present, err := task.to.lookUpEntry(ctx, task.name)
+	if err != nil || present.linkCount < 2 || present.isDirectory() {
+		return nil //nolint:nilerr // The file's worker reports it.
 	}
-	_ = os.RemoveAll(t.directory) // A failure only leaves a temporary directory.
+	source := fmt.Sprint("deferred ", task.source.id)
+	first, _, err := c.links.findOrCopy(ctx, fmt.Sprint("source ", present.id), func() (firstCopy, error) {
+		return firstCopy{target: source}, nil
+	})
+	if err != nil || first.target == source {
+		return err
+	}
+	return errors.Join(c.deferToSecondPass(task.source.id), c.links.setMark(first.target),
+		c.links.setMark(fmt.Sprint("contested ", present.id)))
+}
+
+// mayKeepLinkedCopy reports whether a destination that seems to be a copy can stay. It may fail with errDeferred.
+func (c *copier) mayKeepLinkedCopy(present, expected attributes) (bool, error) {
+	switch {
+	case present.linkCount > expected.linkCount: // The further names would be those of another file.
+		return false, nil
+	case present.linkCount == 1:
+		return true, nil
+	case !c.isSecondPass && !present.hasPermissionsOf(expected):
+		return false, errDeferred
+	}
+	isContested, err := c.links.hasMark(fmt.Sprint("contested ", present.id))
+	return !isContested, err
 }

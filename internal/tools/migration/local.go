@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path"
 	"strconv"
@@ -80,21 +79,25 @@ func (d localDirectory) listEntries(ctx context.Context, visit func(string, func
 	return context.Cause(ctx)
 }
 
-func convertStatus(name string, status *unix.Stat_t) entry {
-	return entry{
-		name: name, id: fileID{status.Dev, status.Ino}, mode: status.Mode, uid: status.Uid, gid: status.Gid,
-		linkCount: uint64(status.Nlink), device: status.Rdev, size: status.Size, //nolint:unconvert // uint32 on arm64.
-		accessTimeNs:   posix.ToNanoseconds(status.Atim.Sec, uint32(status.Atim.Nsec)),
-		modificationNs: posix.ToNanoseconds(status.Mtim.Sec, uint32(status.Mtim.Nsec)),
+// statEntry describes name in the directory at descriptor or, if name is empty, the file at descriptor.
+func statEntry(descriptor int, name string) (entry, error) {
+	var status unix.Statx_t
+	const flags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_EMPTY_PATH | unix.AT_NO_AUTOMOUNT
+	if err := unix.Statx(descriptor, name, flags, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status); err != nil {
+		return entry{}, os.NewSyscallError("stat", err)
 	}
+	convertTime := func(time unix.StatxTimestamp) int64 { return posix.ToNanoseconds(time.Sec, time.Nsec) }
+	return entry{
+		name: name, id: fileID{unix.Mkdev(status.Dev_major, status.Dev_minor), status.Ino, convertTime(status.Btime)},
+		mode: uint32(status.Mode), uid: status.Uid, gid: status.Gid, linkCount: uint64(status.Nlink),
+		device: unix.Mkdev(status.Rdev_major, status.Rdev_minor), size: int64(status.Size),
+		accessTimeNs: convertTime(status.Atime), modificationNs: convertTime(status.Mtime),
+		changeNs: convertTime(status.Ctime),
+	}, nil
 }
 
 func (d localDirectory) lookUpEntry(_ context.Context, name string) (found entry, err error) {
-	var status unix.Stat_t
-	if err := unix.Fstatat(d.getDescriptor(), name, &status, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-		return entry{}, os.NewSyscallError("stat", err)
-	}
-	if found = convertStatus(name, &status); found.isSymlink() {
+	if found, err = statEntry(d.getDescriptor(), name); found.isSymlink() {
 		found.symlinkTarget, err = os.Readlink(d.getPath(name))
 	}
 	return found, err
@@ -122,7 +125,9 @@ func (d localDirectory) readXattrs(_ context.Context, existing entry) (xattrs, e
 		values[name], err = readXattrValue(func(buffer []byte) (int, error) {
 			return unix.Lgetxattr(entryPath, name, buffer)
 		})
-		if err != nil {
+		if errors.Is(err, unix.ENODATA) { // It was just removed.
+			delete(values, name)
+		} else if err != nil {
 			return nil, os.NewSyscallError("getxattr "+name, err)
 		}
 	}
@@ -137,7 +142,7 @@ func (d localDirectory) openDirectory(_ context.Context, existing entry) (direct
 // localFile is a sourceFile.
 type localFile struct {
 	*os.File
-	opened unix.Stat_t
+	opened entry
 }
 
 var errSourceChanged = errors.New("the source has changed while it was being copied")
@@ -147,13 +152,11 @@ func (d localDirectory) openFile(_ context.Context, existing entry) (sourceFile,
 	if err != nil {
 		return nil, entry{}, err
 	}
-	source := &localFile{File: file}
-	err = unix.Fstat(int(file.Fd()), &source.opened)
-	opened := convertStatus(existing.name, &source.opened)
+	opened, err := statEntry(int(file.Fd()), "")
 	if err != nil || opened.id != existing.id {
 		return nil, entry{}, errors.Join(cmp.Or(err, errSourceChanged), file.Close())
 	}
-	return source, opened, nil
+	return &localFile{file, opened}, opened, nil
 }
 
 func (f *localFile) seekData(start int64, findsHole bool) (int64, error) {
@@ -164,14 +167,11 @@ func (f *localFile) seekData(start int64, findsHole bool) (int64, error) {
 }
 
 func (f *localFile) checkUnchanged() error {
-	var status unix.Stat_t
-	if err := unix.Fstat(int(f.Fd()), &status); err != nil {
-		return os.NewSyscallError("stat", err)
-	}
-	if status.Size != f.opened.Size || status.Mtim != f.opened.Mtim {
+	current, err := statEntry(int(f.Fd()), "")
+	if err == nil && (current.size != f.opened.size || current.modificationNs != f.opened.modificationNs) {
 		return errSourceChanged
 	}
-	return nil
+	return err
 }
 
 func (d localDirectory) makeDirectory(ctx context.Context, name string) (entry, error) {
@@ -181,18 +181,22 @@ func (d localDirectory) makeDirectory(ctx context.Context, name string) (entry, 
 	return d.lookUpEntry(ctx, name)
 }
 
-// publishEntry renames what create has made. A repetition uses the same temporary name, and so removes what a
-// killed one has left.
-func (d localDirectory) publishEntry(name string, create func(temporaryName string) error) error {
-	temporaryName := namespacepb.DeriveTemporaryName(name)
-	err := create(temporaryName)
-	if errors.Is(err, fs.ErrExist) {
-		if err = unix.Unlinkat(d.getDescriptor(), temporaryName, 0); err == nil {
-			err = create(temporaryName)
-		}
+func (d localDirectory) removeEntry(_ context.Context, name string, isDirectory bool) error {
+	if isDirectory {
+		return os.NewSyscallError("rmdir", unix.Unlinkat(d.getDescriptor(), name, unix.AT_REMOVEDIR))
 	}
+	return os.NewSyscallError("unlink", unix.Unlinkat(d.getDescriptor(), name, 0))
+}
+
+// publishEntry renames what create has made under a temporary name with tag.
+func (d localDirectory) publishEntry(name, tag string, run changeRunner, create func(string) error) error {
+	temporaryName := namespacepb.NewTaggedTemporaryName(tag)
+	err := create(temporaryName)
 	if err == nil {
-		err = os.NewSyscallError("rename", unix.Renameat(d.getDescriptor(), temporaryName, d.getDescriptor(), name))
+		err = run(func() error {
+			parent := d.getDescriptor()
+			return os.NewSyscallError("rename", unix.Renameat(parent, temporaryName, parent, name))
+		})
 	}
 	if err != nil {
 		_ = unix.Unlinkat(d.getDescriptor(), temporaryName, 0) // It may not exist.
@@ -201,9 +205,9 @@ func (d localDirectory) publishEntry(name string, create func(temporaryName stri
 }
 
 func (d localDirectory) replaceEntry(
-	ctx context.Context, expected attributes, fill func(io.WriterAt) error,
+	ctx context.Context, expected attributes, fill func(io.WriterAt) error, run changeRunner,
 ) (created entry, _ error) {
-	err := d.publishEntry(expected.name, func(temporaryName string) (err error) {
+	err := d.publishEntry(expected.name, fileTag, run, func(temporaryName string) (err error) {
 		parent := d.getDescriptor()
 		switch {
 		case expected.isRegular():
@@ -280,7 +284,7 @@ func (d localDirectory) describeLinkTarget(existing entry) string {
 	return path.Join(d.relativePath, existing.name)
 }
 
-func (d localDirectory) replaceWithLink(ctx context.Context, target string, expected entry) error {
+func (d localDirectory) replaceWithLink(ctx context.Context, target string, expected entry, run changeRunner) error {
 	names := strings.Split(target, "/")
 	parent := localDirectory{file: d.root}
 	for _, name := range names[:len(names)-1] {
@@ -291,14 +295,8 @@ func (d localDirectory) replaceWithLink(ctx context.Context, target string, expe
 		defer child.Close()
 		parent = child.(localDirectory)
 	}
-	return d.publishEntry(expected.name, func(temporaryName string) error {
+	return d.publishEntry(expected.name, linkTag, run, func(temporaryName string) error {
 		err := unix.Linkat(parent.getDescriptor(), names[len(names)-1], d.getDescriptor(), temporaryName, 0)
 		return os.NewSyscallError("link", err)
 	})
-}
-
-// isOnFUSE reports whether d may be in a mount of the cluster.
-func (d localDirectory) isOnFUSE() bool {
-	var status unix.Statfs_t
-	return unix.Fstatfs(d.getDescriptor(), &status) == nil && status.Type == unix.FUSE_SUPER_MAGIC
 }

@@ -11,6 +11,7 @@ import (
 	"path"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/block"
@@ -72,18 +73,8 @@ func Get(
 func newCopier(cluster *client.Client, options Options) *copier {
 	return &copier{
 		Options: options, user: clientcore.GetTree(cluster).Caller.ToCredentials(),
-		pool: forkjoin.NewPool(options.Parallelism),
+		pool: forkjoin.NewPool(options.Parallelism), startTime: time.Now(),
 	}
-}
-
-// isSameDirectory reports whether the source directory from is top, which is in the volume of to. A mount shows
-// the inode numbers of the cluster.
-func isSameDirectory(from, to directory, source, top entry) bool {
-	local, isLocal := from.(localDirectory)
-	if !isLocal {
-		local = to.(localDirectory)
-	}
-	return source.id.inode == top.id.inode && local.isOnFUSE()
 }
 
 // splitArgument returns the directory that has the entry at argument, and its name there.
@@ -112,6 +103,7 @@ func (c *copier) copyPaths(
 	for index, source := range sources {
 		parent, sourceName := splitArgument(source)
 		task := copyTask{to: to, name: cmp.Or(name, sourceName), path: treeclient.NewPath(source)}
+		task.isNamedDestination = name != ""
 		if other, isTaken := sourcesByName[task.name]; isTaken || len(sources) > 1 && task.name == "." {
 			return Result{}, fmt.Errorf("the sources %q and %q could both have the same destination",
 				cmp.Or(other, sources[(index+1)%len(sources)]), source)
@@ -131,17 +123,24 @@ func (c *copier) copyPaths(
 		if task.source, err = task.from.lookUpEntry(ctx, sourceName); err != nil {
 			return Result{}, treeclient.WrapPathError("copy", source, err)
 		}
+		if name != "" && strings.HasSuffix(destination, "/") && !task.source.isDirectory() {
+			return Result{}, treeclient.WrapPathError("open", destination, syscall.ENOTDIR)
+		}
 		if err := c.checkRepeatable(ctx, task, name != "", destination); err != nil {
 			return Result{}, err
 		}
 		tasks[index] = task
 	}
-	err = c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+	runPass := func(ctx context.Context, group *forkjoin.Group) error {
 		for _, task := range tasks {
 			group.Go(func() error { return c.copyEntry(ctx, task) })
 		}
 		return nil
-	})
+	}
+	if err = c.pool.Run(ctx, runPass); err == nil && c.needsSecondPass.Load() {
+		c.isSecondPass = true
+		err = c.pool.Run(ctx, runPass)
+	}
 	return Result{
 		FileCount: c.fileCount.Load(), DirectoryCount: c.directoryCount.Load(), Bytes: c.byteCount.Load(),
 		UnchangedCount: c.unchangedCount.Load(), FailureCount: c.failureCount.Load(),

@@ -14,13 +14,17 @@ type entry struct {
 	linkCount, device            uint64
 	size                         int64
 	accessTimeNs, modificationNs int64
+	changeNs                     int64
 	symlinkTarget                string
 	// native belongs to the directory that has returned the entry.
 	native any
 }
 
-// fileID identifies an inode within a volume.
-type fileID struct{ device, inode uint64 }
+// fileID identifies an inode within a volume. birthNs tells the uses of one number apart, where the volume has it.
+type fileID struct {
+	device, inode uint64
+	birthNs       int64
+}
 
 func (e entry) getType() uint32   { return e.mode & syscall.S_IFMT }
 func (e entry) isDirectory() bool { return e.getType() == syscall.S_IFDIR }
@@ -50,14 +54,21 @@ type directory interface {
 
 	// makeDirectory creates one that only the user can access.
 	makeDirectory(ctx context.Context, name string) (entry, error)
+	removeEntry(ctx context.Context, name string, isDirectory bool) error
 	// replaceEntry gives a new inode its name once it is complete. fill writes the contents of a regular file.
-	replaceEntry(ctx context.Context, expected attributes, fill func(io.WriterAt) error) (entry, error)
+	replaceEntry(
+		ctx context.Context, expected attributes, fill func(io.WriterAt) error, run changeRunner,
+	) (entry, error)
 	// setAttributes changes present, which has the name and the type of expected.
 	setAttributes(ctx context.Context, present, expected attributes) error
 	// describeLinkTarget returns the argument with which any directory of the volume can link existing.
 	describeLinkTarget(existing entry) string
-	replaceWithLink(ctx context.Context, target string, expected entry) error
+	replaceWithLink(ctx context.Context, target string, expected entry, run changeRunner) error
 }
+
+// changeRunner calls change, which changes a name of one directory, and repeats it if another worker has made that
+// directory read-only.
+type changeRunner func(change func() error) error
 
 // sourceFile is a regular file that is open for reading.
 type sourceFile interface {

@@ -111,7 +111,9 @@ func findCommonPrefix(key, prefix, delimiter string) string {
 
 // checkEncodable refuses a key that XML 1.0 cannot carry, unless the request has asked for URL encoding.
 func checkEncodable(request context.Context, key string) error {
-	isInvalid := func(r rune) bool { return r < ' ' && !strings.ContainsRune("\t\n\r", r) || r == 0xfffe || r == 0xffff }
+	isInvalid := func(r rune) bool {
+		return r < ' ' && !strings.ContainsRune("\t\n\r", r) || r == 0xfffe || r == 0xffff
+	}
 	if strings.ContainsFunc(key, isInvalid) && !getQuery(request).Has("encoding-type") {
 		return describeError(s3err.ErrInvalidRequest,
 			fmt.Sprintf("XML cannot carry the key %q. Repeat the listing with encoding-type=url.", key))

@@ -76,7 +76,8 @@ func (f *fixture) sendPresigned(method string, query url.Values, body string) in
 		strings.NewReader(body))
 	require.NoError(f, err)
 	keys := aws.Credentials{AccessKeyID: alice.AccessKey, SecretAccessKey: alice.SecretKey}
-	signed, _, err := v4.NewSigner().PresignHTTP(f.Context(), keys, request, "UNSIGNED-PAYLOAD", "s3", region, time.Now())
+	signed, _, err := v4.NewSigner().PresignHTTP(
+		f.Context(), keys, request, "UNSIGNED-PAYLOAD", "s3", region, time.Now())
 	require.NoError(f, err)
 	request.URL, err = url.Parse(signed)
 	require.NoError(f, err)

@@ -3,8 +3,6 @@ package namespacepb
 import (
 	"bytes"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/base32"
 	"math"
 	"regexp"
 	"slices"
@@ -14,24 +12,24 @@ import (
 // copy. History omits such entries. Linux has no process with this id.
 const DiscardProcessID = math.MaxUint32
 
-const temporaryPrefix = ".vulcan-copy-"
+// TemporaryPrefix begins every temporary name.
+const TemporaryPrefix = ".vulcan-copy-"
 
-var temporaryNamePattern = regexp.MustCompile("^" + regexp.QuoteMeta(temporaryPrefix) + "[A-Z2-7]{26,}$")
+var temporaryNamePattern = regexp.MustCompile("^" + regexp.QuoteMeta(TemporaryPrefix) + "[A-Z2-7]{26,}$")
 
 // NewTemporaryName returns a unique name for a file or tree that is being built.
 func NewTemporaryName() string {
-	return temporaryPrefix + rand.Text()
+	return TemporaryPrefix + rand.Text()
 }
 
-// DeriveTemporaryName is NewTemporaryName with the same result for each call with finalName.
-func DeriveTemporaryName(finalName string) string {
-	digest := sha256.Sum256([]byte(finalName))
-	return temporaryPrefix + base32.StdEncoding.EncodeToString(digest[:])[:len(rand.Text())]
+// NewTaggedTemporaryName is NewTemporaryName with tag, which has only capital letters, after TemporaryPrefix.
+func NewTaggedTemporaryName(tag string) string {
+	return TemporaryPrefix + tag + rand.Text()
 }
 
 // IsTemporaryName reports whether name is a result of NewTemporaryName.
 func IsTemporaryName(name []byte) bool {
-	return bytes.HasPrefix(name, []byte(temporaryPrefix)) && temporaryNamePattern.Match(name)
+	return bytes.HasPrefix(name, []byte(TemporaryPrefix)) && temporaryNamePattern.Match(name)
 }
 
 // MakeKeptName returns the name of a copy that may hold the only version of some data. It is not temporary.
