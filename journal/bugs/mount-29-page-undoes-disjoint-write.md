@@ -49,3 +49,13 @@ succeed, and by the table above program A sends the same requests. `TestMappedMe
 A second model checked the proof against `fs/fuse` of Linux 6.12, and a third against `mm`: it holds. `do_shared_fault` and
 `wp_page_shared` call only `fault` and `page_mkwrite`, before the store executes, and `fault_dirty_shared_page` marks the whole folio.
 `folio_clear_dirty_for_io` write-protects it again only at a writeback, which need not occur between two stores.
+
+## Release 0.6.1
+
+The proof assumed that program B must succeed. On one mount, stores no longer make a rewrite: both programs get `EIO`, the other open's version remains, and history has
+the mapping's bytes as an `unpublished` revision. That removed the distinction between read-write and write-only opens. The cost is B's error.
+Tests: `TestMappedMerges/StoreToEveryPageIsNoRewrite` and `StoreOfUnchangedValuesMixesNoVersions`.
+
+**Failed attempt (open).** The same rule between machines made a mapping that covers its file lose to another machine's earlier rewrite. That broke five
+tests of "the last rewrite wins", two of them for a mapping without a descriptor, where no call can report the error. So there a store to every page still wins
+(`StoreToEveryPageBesideAnotherMachine`, expected to fail). Not tried: letting it win only over a truncation to 0.

@@ -23,6 +23,23 @@ competing writers that call `fsync` or write sparse files.
 
 Checked by a second model.
 
+## Release 0.6.1
+
+Cases 1 and 3 are fixed: [disjoint updates merge](../disjoint-updates.md). `TestRanksWriteAnExistingFile` requires the right file for the raw workloads of OMPIO and ROMIO,
+and for the calls of `dcp` over five old sizes. `dcp` itself was not run.
+
+**Failed attempt for case 2.** A writer that had called `ftruncate(0)` merged like an overwriter, if another had truncated too and had no data in its ranges. Each of four
+truncating workloads, three of them HDF5, ran twice over an existing file:
+
+| | Right | Error | Wrong, with exit code 0 |
+| --- | --- | --- | --- |
+| OMPIO | 8 | 0 | 0 |
+| ROMIO | 2 | 2 | 4 |
+
+With ROMIO only rank 0 truncates. If it saves last, it cannot tell the other ranks' bytes from the old ones that a rerun repeats. The attempt also published mixed versions of
+truncating rewriters in 9 of the 16 cells of `RewritersOfAnyFileSaveWholeVersions`: 6 with `fsync`, which merging only at `close` would avoid, and 3 of sparse writers without it.
+Those make the calls of OMPIO's ranks. The attempt was dropped, because it gives up whole versions of rewriters and still needs the same remedy.
+
 ## A hang of the test
 
 `TestRanksWriteAnExistingFile/ompio/copy` once timed out after its expected `EIO`. Two ranks had called `MPI_Abort` while the others finalized.

@@ -29,7 +29,7 @@ func TestSaveAfterSessionExpiry(t *testing.T) {
 		},
 	})
 	runCases(t, cluster, testSaveSucceedsIfItsBlocksRemain, testSaveUploadsSweptBlocksFromTheCache,
-		testSaveFailsIfItsBlocksWereSwept)
+		testSaveFailsIfItsBlocksWereSwept, testSaveAfterALostLockIsInHistory)
 }
 
 // writeAcrossExpiry overwrites a file through the first mount, runs action while
@@ -81,6 +81,21 @@ func testSaveUploadsSweptBlocksFromTheCache(t *testing.T, f fixture) {
 
 func testSaveFailsIfItsBlocksWereSwept(t *testing.T, f fixture) {
 	require.ErrorIs(t, writeAcrossSweep(t, f, makeRandomContent(2*expiryCacheBytes+mebibyte)), unix.EIO)
+	require.Equal(t, "previous", loadFile(t, f.b+"/file"))
+}
+
+func testSaveAfterALostLockIsInHistory(t *testing.T, f fixture) {
+	saveFile(t, f.a+"/file", "previous")
+	writer := openFile(t, f.a+"/file", os.O_RDWR)
+	require.NoError(t, setRangeLock(writer, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	writeString(t, writer, "PRE")
+	runWhilePaused(t, f, 0, func() {
+		next := openFile(t, f.b+"/file", os.O_RDWR)
+		require.NoError(t, setRangeLock(next, unix.F_SETLKW, unix.F_WRLCK, 0, 0))
+		require.NoError(t, next.Close())
+	})
+	require.ErrorIs(t, writer.Close(), unix.EIO)
+	require.Equal(t, "PREvious", loadUnpublishedRevision(t, f))
 	require.Equal(t, "previous", loadFile(t, f.b+"/file"))
 }
 

@@ -18,7 +18,8 @@ func TestMappedMerges(t *testing.T) {
 	runCases(t, startCluster(t),
 		testStoresUnderRecordLocksMerge,
 		testStoreConflictsWithAWriteToItsPage,
-		testStoreToEveryPageIsARewrite,
+		testStoreToEveryPageIsNoRewrite,
+		testStoreToEveryPageBesideAnotherMachine,
 		testPreadSeesOwnStore,
 		testStoreOfUnchangedValuesMixesNoVersions,
 		testMappedCountersInOnePageLoseNoIncrement,
@@ -62,14 +63,24 @@ func testStoreConflictsWithAWriteToItsPage(t *testing.T, f fixture) {
 }
 
 // The mount receives the same requests as in testStoreOfUnchangedValuesMixesNoVersions.
-func testStoreToEveryPageIsARewrite(t *testing.T, f fixture) {
+func testStoreToEveryPageIsNoRewrite(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
 	files := storeAndWriteInOnePage(t, a, 3)
 	require.NoError(t, files[1].Sync())
-	require.NoError(t, files[0].Sync())
-	actual := loadFile(t, b)
-	require.Contains(t, []string{"A.B", "A.."}, actual)
-	knownbug.ExpectFailure(t, "mount-29", actual == "A..", "a store undid a write to the file's only page")
+	require.ErrorIs(t, files[0].Sync(), unix.EIO)
+	require.Equal(t, "..B", loadFile(t, b))
+	require.Equal(t, "A..", loadUnpublishedRevision(t, f))
+}
+
+func testStoreToEveryPageBesideAnotherMachine(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "...")
+	mapped, writer := openFile(t, a, os.O_RDWR), openFile(t, b, os.O_WRONLY)
+	mapFile(t, mapped, 3, unix.PROT_READ|unix.PROT_WRITE)[0] = 'A'
+	writeStringAt(t, writer, "B", 2)
+	require.NoError(t, writer.Close())
+	knownbug.ExpectFailure(t, "mount-29", mapped.Sync() == nil && loadFile(t, b) == "A..",
+		"a store undid another machine's write to the file's only page")
 }
 
 func testStoreOfUnchangedValuesMixesNoVersions(t *testing.T, f fixture) {
@@ -81,8 +92,9 @@ func testStoreOfUnchangedValuesMixesNoVersions(t *testing.T, f fixture) {
 	writeString(t, writer, "25")
 	require.NoError(t, writer.Close())
 	copy(mapping, "1001")
-	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
-	require.Equal(t, "1001", loadFile(t, b))
+	require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), unix.EIO)
+	require.Equal(t, "2500", loadFile(t, b))
+	require.Equal(t, "1001", loadUnpublishedRevision(t, f))
 }
 
 // Each process opens another version, so those of one mount have separate pages of one working copy. A

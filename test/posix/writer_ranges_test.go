@@ -212,9 +212,15 @@ func testMappedRewriteStaysWholeAfterAnotherOpenCloses(t *testing.T, f fixture) 
 	a, b := f.getPaths("file")
 	saveFile(t, a, strings.Repeat(".", 3*os.Getpagesize()))
 	startSteppedProgram(t, f.a, interruptedMappedRewrite+`
+import errno
 mapping[mmap.PAGESIZE] = ord("M")
-store_byte(2)`).waitForExit()
-	require.Equal(t, "MMM", strings.ReplaceAll(loadFile(t, b), ".", ""))
+try:
+    store_byte(2)
+    sys.exit("the stores have replaced the other save, or merged with it")
+except OSError as error:
+    assert error.errno == errno.EIO`).waitForExit()
+	require.Equal(t, "WW", strings.ReplaceAll(loadFile(t, b), ".", ""))
+	require.Equal(t, "MMM", strings.ReplaceAll(loadUnpublishedRevision(t, f), ".", ""))
 }
 
 // After page 1 the mapping is not yet a rewriter, so its msync may neither merge with nor undo the other save.

@@ -14,12 +14,6 @@ const sharedDirectoryAdvice = "mark its directory with 'vulcan shared set DIRECT
 var errStoreConflict = fmt.Errorf("the save would undo another open's save, and one of them has mapped the "+
 	"file; lock the ranges with fcntl, or %s: %w", sharedDirectoryAdvice, syscall.EIO)
 
-// storeSaves has versions that this client has saved, or 0. File.mu guards it.
-type storeSaves struct {
-	// mappedID is the last one from a mapped working copy, and readWriteID the last from any read-write open.
-	mappedID, readWriteID uint64
-}
-
 func (w *workingCopy) isMappedLocked() bool {
 	return w.hasStores ||
 		slices.ContainsFunc(w.file.views, func(v *View) bool { return v.mapping.copy == w && v.mapping.isShared })
@@ -32,10 +26,7 @@ func (w *workingCopy) recordStoreSaveLocked(previousID uint64) {
 		w.originID = w.savedID
 	}
 	if w.isMappedLocked() {
-		f.storeSaves.mappedID = w.savedID
-	}
-	if slices.ContainsFunc(f.handles, func(h *Handle) bool { return h.copy == w && h.canMapForWriting() }) {
-		f.storeSaves.readWriteID = w.savedID
+		f.mappedSaveID = w.savedID
 	}
 }
 
@@ -43,14 +34,13 @@ func (w *workingCopy) recordStoreSaveLocked(previousID uint64) {
 // mergeDisjointSaves has not merged. The caller holds w.mu.
 func (w *workingCopy) checkStoreConflictLocked() error {
 	f, base := w.file, w.status.Base
-	if f.storeSaves.mappedID <= base.ID && (!w.isMappedLocked() || f.savedID <= base.ID) {
+	if f.mappedSaveID <= base.ID && (!w.isMappedLocked() || f.savedID <= base.ID) {
 		return nil
 	}
 	truncations := w.writeSet.truncations
-	// One store marks all of a small file as written, so it is no rewrite beside an open that could have shared it.
+	// One store marks all of a small file as written, so stores are no rewrite.
 	isRewrite := len(truncations) > 0 && truncations[0].offset == 0 ||
-		base.Size > 0 && w.writeSet.getWrittenRanges().Contains(0, min(base.Size, w.status.Size)) &&
-			(!w.hasStores || f.storeSaves.readWriteID <= base.ID)
+		!w.hasStores && base.Size > 0 && w.writeSet.getWrittenRanges().Contains(0, min(base.Size, w.status.Size))
 	if !isRewrite {
 		return errStoreConflict
 	}
