@@ -23,7 +23,8 @@ import sqlite3, sys
 database = sqlite3.connect("file:db?vfs=unix-dotfile", uri=True, isolation_level=None)
 database.executescript(f"pragma synchronous=off; pragma journal_mode={sys.argv[2]}; begin; insert into t values(1)")
 with open(sys.argv[1], "r+b") as other:
-    other.write(b"SQLite")
+    other.seek(63)  # The last byte of user_version, in the page that the commit writes too.
+    other.write(b"1")
 try:
     database.execute("commit")
     result = "committed"
