@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -104,26 +105,46 @@ func newCodingStatusCommand(global *globalOptions) *cobra.Command {
 	return command
 }
 
-// waitForConversion trusts only counts from a GC cycle that began after the call, since cycles make blocks cold.
+// waitForConversion trusts only counts from the GC cycle that requestColdCycle names, or from a later one.
 func waitForConversion(
 	ctx context.Context, client *controlclient.Client, timeout time.Duration,
 ) (_ *controlpb.CodingStatus, isDone bool, _ error) {
 	bar := newProgressBar("converting", -1, progressbar.OptionShowBytes(true))
 	defer bar.Finish() //nolint:errcheck // It only clears the line.
-	var startEpoch uint64
+	var minEpoch uint64
 	for deadline := time.Now().Add(timeout); ; ctxtime.Sleep(ctx, codingPollInterval) {
 		status, err := client.GetStatus(ctx)
 		if err != nil {
 			return nil, false, err
 		}
 		coding := status.Coding
-		startEpoch = cmp.Or(startEpoch, status.Epoch)
-		isCounted := coding.GetCountedEpoch() > startEpoch || !coding.GetIsEnabled() && coding.GetCountedEpoch() > 0
-		if isDone = coding == nil || isCounted && coding.PendingBytes == 0; isDone || !time.Now().Before(deadline) {
+		if minEpoch == 0 && timeout > 0 {
+			if minEpoch, err = requestColdCycle(ctx, client, status); err != nil {
+				return nil, false, err
+			}
+		}
+		isDone = coding == nil || coding.CountedEpoch >= minEpoch && coding.PendingBytes == 0
+		if isDone || !time.Now().Before(deadline) {
 			return coding, isDone, nil
 		}
 		_ = bar.Set64(int64(coding.CodedBytes))
 	}
+}
+
+// requestColdCycle returns the epoch of the first GC cycle in which all blocks are cold that are old enough now.
+// If that is a future cycle, it requests one, because the leader may otherwise defer it for hours.
+func requestColdCycle(ctx context.Context, client *controlclient.Client, status *controlpb.Status) (uint64, error) {
+	switch {
+	case !status.Coding.GetIsEnabled():
+		return 1, nil
+	case status.Coding.IsColdEpochCurrent:
+		return max(status.Cycle.GetEpoch(), 1), nil
+	}
+	_, err := controlclient.Call(ctx, client, controlpb.RunGC, &controlpb.RunGCRequest{Horizon: status.Epoch + 1})
+	if fserr.Is(err, fserr.Denied) {
+		err = nil // Only an administrator can request a cycle. Other callers wait for an automatic one.
+	}
+	return status.Epoch + 1, err
 }
 
 func (o *globalOptions) printCodingStatus(status *controlpb.CodingStatus) error {

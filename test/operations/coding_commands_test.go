@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -59,6 +61,20 @@ func TestCodingCommands(t *testing.T) {
 	require.Contains(t, f.RequireCommand("coding", "status", "--wait", "1m"), "Coded:     0 B")
 	require.Len(t, inspectFirstBlock().Replicas, 3)
 	require.Equal(t, string(contents), f.RequireCommand("cat", "/cold"))
+}
+
+func TestCodingStatusDoesNotWaitForAutomaticCycle(t *testing.T) {
+	t.Parallel()
+	assignRack := localcluster.AssignRacks(12)
+	f := fixture{testcluster.Start(t, testcluster.Options{
+		MetaCount: 1, StorageCount: 12, Configure: func(node localcluster.Node, file *config.File) {
+			assignRack(node, file)
+			file.Meta.GCInterval.Duration = time.Hour
+		},
+	}), t}
+	f.RequireCommand("coding", "enable", "--after", "24h")
+	f.RequireCommand("gc", "run")
+	f.RequireCommand("coding", "status", "--wait", "1m")
 }
 
 func TestEraseRemovesFragments(t *testing.T) {

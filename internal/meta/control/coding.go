@@ -7,6 +7,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/coding"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -24,9 +25,21 @@ func (l *leader) setCoding(
 
 func (l *leader) setColdEpoch(cycle *controlpb.GCCycle) {
 	if current := l.state.view.Load(); current.clusterMap.GetClusterVersion() >= version.Format6 {
-		now := time.Unix(0, l.shards.client.Endpoint().Clock.Now())
-		coding.SetColdEpoch(cycle, current.cycle, current.clusterMap.Coding, now)
+		coding.SetColdEpoch(cycle, current.cycle, current.clusterMap.Coding, l.getClusterTime())
 	}
+}
+
+func (l *leader) getClusterTime() time.Time {
+	return time.Unix(0, l.shards.client.Endpoint().Clock.Now())
+}
+
+// buildCodingStatus returns nil if coding was never enabled.
+func (l *leader) buildCodingStatus(current nodehealth.Snapshot, last *controlpb.GCCycle) *controlpb.CodingStatus {
+	status := coding.SumStatus(current)
+	if status != nil {
+		status.IsColdEpochCurrent = coding.IsColdEpochCurrent(last, current.ClusterMap.Coding, l.getClusterTime())
+	}
+	return status
 }
 
 // limitPauseForCoding shortens the pause after the cycle last, because blocks become cold only in a cycle.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/meta/control/coding"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -36,7 +35,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 		Horizon:         uint64(counters.horizon),
 		Cycle:           counters.cycle,
 		Growth:          l.describeGrowth(current),
-		Coding:          coding.SumStatus(current),
+		Coding:          l.buildCodingStatus(current, counters.cycle),
 	}
 	problems.CheckMetadata(current)
 	if err := l.shards.slotMismatch.Load(); err != nil {

@@ -65,3 +65,11 @@ func TestColdEpochIsNeverEarlyAndAtMostAFifthLate(t *testing.T) {
 		require.LessOrEqual(t, cycleCount-int64(cycle.ColdEpoch), ageMinutes+ageMinutes/gapDivisor)
 	}
 }
+
+func TestColdEpochIsCurrentUntilSampleReachesTheAge(t *testing.T) {
+	setting, last := &controlpb.Coding{IsEnabled: true, AfterNs: int64(time.Hour)}, &controlpb.GCCycle{Horizon: 7}
+	SetColdEpoch(last, nil, setting, time.Unix(0, 0))
+	require.True(t, IsColdEpochCurrent(last, setting, time.Unix(3599, 0)))
+	require.False(t, IsColdEpochCurrent(last, setting, time.Unix(3600, 0)))
+	require.False(t, IsColdEpochCurrent(last, &controlpb.Coding{IsEnabled: true}, time.Unix(1, 0)))
+}

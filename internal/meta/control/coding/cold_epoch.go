@@ -1,6 +1,7 @@
 package coding
 
 import (
+	"math"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -31,4 +32,11 @@ func SetColdEpoch(cycle, previous *controlpb.GCCycle, setting *controlpb.Coding,
 			cycle.ColdEpoch = sample.Horizon
 		}
 	}
+}
+
+// IsColdEpochCurrent reports whether a cycle that follows last at the time now would make no further block cold.
+func IsColdEpochCurrent(last *controlpb.GCCycle, setting *controlpb.Coding, now time.Time) bool {
+	next := &controlpb.GCCycle{Horizon: math.MaxUint64}
+	SetColdEpoch(next, last, setting, now)
+	return next.ColdEpoch == last.GetColdEpoch()
 }

@@ -138,9 +138,11 @@ type CodingStatus struct {
 	// The number of failure domains whose loss every stripe survives.
 	DomainTolerance uint32 `protobuf:"varint,8,opt,name=domain_tolerance,json=domainTolerance,proto3" json:"domain_tolerance,omitempty"`
 	// What the cluster lacks for coding. Usually empty.
-	Shortage      string `protobuf:"bytes,9,opt,name=shortage,proto3" json:"shortage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shortage string `protobuf:"bytes,9,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	// From format 8: a GC cycle that began now would make no further block cold.
+	IsColdEpochCurrent bool `protobuf:"varint,10,opt,name=is_cold_epoch_current,json=isColdEpochCurrent,proto3" json:"is_cold_epoch_current,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CodingStatus) Reset() {
@@ -236,6 +238,13 @@ func (x *CodingStatus) GetShortage() string {
 	return ""
 }
 
+func (x *CodingStatus) GetIsColdEpochCurrent() bool {
+	if x != nil {
+		return x.IsColdEpochCurrent
+	}
+	return false
+}
+
 var File_controlpb_coding_proto protoreflect.FileDescriptor
 
 const file_controlpb_coding_proto_rawDesc = "" +
@@ -246,7 +255,7 @@ const file_controlpb_coding_proto_rawDesc = "" +
 	"is_enabled\x18\x01 \x01(\bR\tisEnabled\x12\x19\n" +
 	"\bafter_ns\x18\x02 \x01(\x03R\aafterNs\x12,\n" +
 	"\x12accepts_one_domain\x18\x03 \x01(\bR\x10acceptsOneDomain\"\x13\n" +
-	"\x11SetCodingResponse\"\xc2\x02\n" +
+	"\x11SetCodingResponse\"\xf5\x02\n" +
 	"\fCodingStatus\x12\x1d\n" +
 	"\n" +
 	"is_enabled\x18\x01 \x01(\bR\tisEnabled\x12\x19\n" +
@@ -259,7 +268,9 @@ const file_controlpb_coding_proto_rawDesc = "" +
 	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12#\n" +
 	"\rcounted_epoch\x18\a \x01(\x04R\fcountedEpoch\x12)\n" +
 	"\x10domain_tolerance\x18\b \x01(\rR\x0fdomainTolerance\x12\x1a\n" +
-	"\bshortage\x18\t \x01(\tR\bshortageB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
+	"\bshortage\x18\t \x01(\tR\bshortage\x121\n" +
+	"\x15is_cold_epoch_current\x18\n" +
+	" \x01(\bR\x12isColdEpochCurrentB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 
 var (
 	file_controlpb_coding_proto_rawDescOnce sync.Once

@@ -68,6 +68,7 @@ func (m *CodingStatus) CloneVT() *CodingStatus {
 	r.CountedEpoch = m.CountedEpoch
 	r.DomainTolerance = m.DomainTolerance
 	r.Shortage = m.Shortage
+	r.IsColdEpochCurrent = m.IsColdEpochCurrent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -151,6 +152,9 @@ func (this *CodingStatus) EqualVT(that *CodingStatus) bool {
 		return false
 	}
 	if this.Shortage != that.Shortage {
+		return false
+	}
+	if this.IsColdEpochCurrent != that.IsColdEpochCurrent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -284,6 +288,16 @@ func (m *CodingStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsColdEpochCurrent {
+		i--
+		if m.IsColdEpochCurrent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Shortage) > 0 {
 		i -= len(m.Shortage)
 		copy(dAtA[i:], m.Shortage)
@@ -401,6 +415,9 @@ func (m *CodingStatus) SizeVT() (n int) {
 	l = len(m.Shortage)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsColdEpochCurrent {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -781,6 +798,26 @@ func (m *CodingStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Shortage = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsColdEpochCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsColdEpochCurrent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
