@@ -55,11 +55,13 @@ func (c *Client) CheckCopies(ctx context.Context, hashes []block.Hash) (hasCopie
 		askNodes(func(group placement.Group) []*placement.Node {
 			owners, candidates := clusterMap.GetOwners(group), clusterMap.GetCandidates(group)
 			if clusterMap.Record().Coding != nil {
-				stripe := clusterMap.GetStripe(group)
-				candidates = stripe[:]
+				for _, node := range clusterMap.GetStripe(group) {
+					if node != nil && !slices.Contains(candidates, node) {
+						candidates = append(candidates, node)
+					}
+				}
 			}
-			return slices.DeleteFunc(candidates,
-				func(node *placement.Node) bool { return node == nil || slices.Contains(owners, node) })
+			return slices.DeleteFunc(candidates, func(node *placement.Node) bool { return slices.Contains(owners, node) })
 		})
 	})
 	hedge := time.AfterFunc(checkHedgeDelay, askOtherCandidates)

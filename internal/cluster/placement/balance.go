@@ -31,16 +31,23 @@ func GetActiveWeight(node *controlpb.StorageNode) uint64 {
 	return cmp.Or(node.BalancedWeight, getCapacityWeight(node))
 }
 
+// GetActiveInputs returns the inputs of placement for node while it is active and not out, without a version.
+func GetActiveInputs(node *controlpb.StorageNode) *controlpb.WeightChange {
+	return &controlpb.WeightChange{
+		Weight: GetActiveWeight(node), FailureDomain: node.FailureDomain, IsStripeLimited: node.IsStripeLimited,
+	}
+}
+
 // BalanceWeights returns a weight for each active node, lowered for those that
 // hashing gives more than their share of the groups. It returns nil if the current
 // weights are nearly as even, or if ctx ends. Nodes that are out count as present,
 // so a failure changes no other weight. It takes seconds at 600 nodes.
 func (m *Map) BalanceWeights(ctx context.Context) map[ids.NodeID]uint64 {
-	trial := buildLayout(m.nodes, func(node *Node) (weight uint64, failureDomain string) {
+	trial := buildLayout(m.nodes, func(node *Node) *controlpb.WeightChange {
 		if node.State != controlpb.NodeState_NODE_STATE_ACTIVE {
-			return 0, ""
+			return nil
 		}
-		return GetActiveWeight(node.record), node.FailureDomain
+		return GetActiveInputs(node.record)
 	})
 	// Among few nodes, nearly all own a fragment of every group, whatever their weights.
 	ownerCount := CopyCount
@@ -72,9 +79,13 @@ func (m *Map) BalanceWeights(ctx context.Context) map[ids.NodeID]uint64 {
 // measureLoad returns the highest load, and for each member the factor, at most 1,
 // that would bring its load down to targetLoad.
 func (l *layout) measureLoad(ownerCount int) (corrections []float64, maxLoad float64) {
+	l.totalWeight = 0
+	for _, current := range l.members {
+		l.totalWeight += current.weight
+	}
 	ownedCounts := make(map[*Node]float64, len(l.members))
 	for group := range Group(GroupCount) {
-		for _, owner := range l.getCandidates(group, ownerCount) {
+		for _, owner := range l.getHolders(group, ownerCount) {
 			ownedCounts[owner]++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 // layout is the input of placement at one map version: the storage nodes with
@@ -13,6 +14,9 @@ import (
 type layout struct {
 	members     []member
 	domainCount int
+	totalWeight float64
+	// hasStripeLimits is set if any member has isStripeLimited.
+	hasStripeLimits bool
 }
 
 type member struct {
@@ -20,6 +24,8 @@ type member struct {
 	weight float64
 	domain int
 	node   *Node
+	// isStripeLimited is described by getStripeCandidates.
+	isStripeLimited bool
 }
 
 type scoredMember struct {
@@ -28,17 +34,17 @@ type scoredMember struct {
 }
 
 func newLayout(nodes []*Node, version ids.MapVersion) *layout {
-	return buildLayout(nodes, func(node *Node) (weight uint64, failureDomain string) {
-		change := node.record.GetWeightAt(uint64(version))
-		return change.GetWeight(), change.GetFailureDomain()
+	return buildLayout(nodes, func(node *Node) *controlpb.WeightChange {
+		return node.record.GetWeightAt(uint64(version))
 	})
 }
 
-func buildLayout(nodes []*Node, getInputs func(*Node) (weight uint64, failureDomain string)) *layout {
+func buildLayout(nodes []*Node, getInputs func(*Node) *controlpb.WeightChange) *layout {
 	result := &layout{members: make([]member, 0, len(nodes))}
 	domainIndexes := make(map[string]int)
 	for _, node := range nodes {
-		weight, failureDomain := getInputs(node)
+		inputs := getInputs(node)
+		weight, failureDomain := inputs.GetWeight(), inputs.GetFailureDomain()
 		if weight == 0 {
 			continue
 		}
@@ -50,7 +56,10 @@ func buildLayout(nodes []*Node, getInputs func(*Node) (weight uint64, failureDom
 		}
 		result.members = append(result.members, member{
 			seed: mixBits(uint64(node.ID)), weight: float64(weight), domain: domain, node: node,
+			isStripeLimited: inputs.IsStripeLimited,
 		})
+		result.hasStripeLimits = result.hasStripeLimits || inputs.IsStripeLimited
+		result.totalWeight += float64(weight)
 	}
 	return result
 }

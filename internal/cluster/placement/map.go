@@ -209,9 +209,9 @@ func (m *Map) ListOwnedGroups(id ids.NodeID) (groups []Group) {
 func (m *Map) GetHolders(group Group) []*Node { return m.listHolders(group, CandidateCount) }
 
 func (m *Map) listHolders(group Group, candidateCount int) []*Node {
-	holders := m.history[0].getLayout().getCandidates(group, candidateCount)
+	holders := m.history[0].getLayout().getHolders(group, candidateCount)
 	for _, entry := range m.history[1:] {
-		for _, node := range entry.getLayout().getCandidates(group, candidateCount) {
+		for _, node := range entry.getLayout().getHolders(group, candidateCount) {
 			if !isRemoved(node) && !slices.Contains(holders, node) {
 				holders = append(holders, node)
 			}
@@ -238,9 +238,9 @@ func (m *Map) hasListChanged(group Group, candidateCount int, version ids.MapVer
 	if version >= m.history[0].version {
 		return false
 	}
-	candidates := m.history[0].getLayout().getCandidates(group, candidateCount)
+	candidates := m.history[0].getLayout().getHolders(group, candidateCount)
 	for _, entry := range m.history[1:] {
-		if !slices.Equal(candidates, entry.getLayout().getCandidates(group, candidateCount)) {
+		if !slices.Equal(candidates, entry.getLayout().getHolders(group, candidateCount)) {
 			return true
 		}
 		if version >= entry.version {

@@ -18,7 +18,35 @@ const MinSafeSpread = fragment.DataCount + CopyCount - 1
 // Stripe has the owner of each fragment index of a placement group. Some are nil if the cluster has too few nodes.
 type Stripe [fragment.Count]*Node
 
-// GetStripe assigns the indexes to the first fragment.Count candidates of group, which extend GetCandidates.
+// getHolders returns the first count candidates of group, or with fragment.Count the owners of its stripe.
+func (l *layout) getHolders(group Group, count int) []*Node {
+	if count == fragment.Count {
+		return l.getStripeCandidates(group)
+	}
+	return l.getCandidates(group, count)
+}
+
+// getStripeCandidates returns the first fragment.Count candidates of group. It omits a member with isStripeLimited
+// from all but its weight's share of the groups, unless it owns the copies or the stripe needs it.
+func (l *layout) getStripeCandidates(group Group) []*Node {
+	all := l.getCandidates(group, fragment.Count)
+	if !l.hasStripeLimits || len(all) < fragment.Count {
+		return all
+	}
+	isOmitted := func(m member) bool {
+		// The lowest draws are those with which the member is a candidate anyway.
+		return m.isStripeLimited && m.getDraw(group)*l.totalWeight > fragment.Count*m.weight &&
+			!slices.Contains(all[:CopyCount], m.node)
+	}
+	eligible := layout{domainCount: l.domainCount, members: slices.DeleteFunc(slices.Clone(l.members), isOmitted)}
+	limited := eligible.getCandidates(group, fragment.Count)
+	if len(limited) < fragment.Count || !IsAsSafeAsCopies(limited) && IsAsSafeAsCopies(all) {
+		return all
+	}
+	return limited
+}
+
+// GetStripe assigns the indexes to the stripe candidates of group, which begin with GetOwners.
 // It takes the pairs of a node and an index in the order of their hashes, so a new candidate moves few fragments.
 // The assignment is part of the on-disk format.
 func (m *Map) GetStripe(group Group) (stripe Stripe) {
@@ -26,7 +54,7 @@ func (m *Map) GetStripe(group Group) (stripe Stripe) {
 		score       uint64
 		rank, index uint8
 	}
-	candidates := m.history[0].getLayout().getCandidates(group, fragment.Count)
+	candidates := m.history[0].getLayout().getStripeCandidates(group)
 	pairs := make([]pair, 0, fragment.Count*fragment.Count)
 	for rank, node := range candidates {
 		for index := range uint8(fragment.Count) {
@@ -71,8 +99,12 @@ func IsAsSafeAsCopies(nodes []*Node) bool {
 // CountPlacedNodes returns the number of storage nodes that are active and not out.
 func (m *Map) CountPlacedNodes() int { return len(m.history[0].getLayout().members) }
 
-// GetStripeHolders is GetHolders for fragments.
-func (m *Map) GetStripeHolders(group Group) []*Node { return m.listHolders(group, fragment.Count) }
+// GetStripeHolders is GetHolders for both fragments and copies.
+func (m *Map) GetStripeHolders(group Group) []*Node {
+	holders := m.listHolders(group, fragment.Count)
+	isListed := func(node *Node) bool { return slices.Contains(holders, node) }
+	return append(holders, slices.DeleteFunc(m.GetHolders(group), isListed)...)
+}
 
 // IsStripeStale is IsStale for the owners of fragments and the setting of erasure coding (B5).
 func (m *Map) IsStripeStale(group Group, version ids.MapVersion) bool {

@@ -69,6 +69,7 @@ func (l *leader) commitEdits(batch []pendingEdit) (isChanged bool) {
 		for index, edit := range batch {
 			results[index] = edit.apply(editor)
 		}
+		editor.LimitSmallDomains()
 		if isChanged = editor.IsChanged; isChanged {
 			_, err = l.propose(l.ctx, makeMapCommand(current, editor.Next.GetDelta(current.Version)))
 		}

@@ -85,8 +85,9 @@ func (pass *Pass) isStampSufficient(t *task, hasStamp func(owner) bool) bool {
 		len(pass.listStampedNodes(t, hasStamp)) >= fragment.DataCount && !pass.canPutCopies(t)
 }
 
-// canPutCopies reports whether the nodes that a client would choose have the spare space for the copies of t.
+// canPutCopies reports whether the first candidates that have answered have the spare space for the copies of t.
 func (pass *Pass) canPutCopies(t *task) bool {
-	targets := selectOwners(makeOwners(pass.clusterMap.GetCandidates(placement.GetGroup(t.Hash))), pass.isReachable)
+	targets := selectOwners(makeOwners(pass.clusterMap.GetCandidates(placement.GetGroup(t.Hash))),
+		func(target owner) bool { return slices.Contains(t.stripe[:], target.Node) && pass.isReachable(target) })
 	return pass.haveSpareBytes(targets[:min(len(targets), placement.CopyCount)], minSpareBytesForPuts)
 }

@@ -37,12 +37,13 @@ func (pass *pass) removeCodedCopies(ctx context.Context, tasks []*task) ([]*task
 	return slices.DeleteFunc(tasks, func(task *task) bool { return isDropped[task.Hash] }), err
 }
 
-// ownsUnchangedStripe reports whether the node owns a fragment of group, and the owners, which include all
-// candidates, are the same in previous and current.
+// ownsUnchangedStripe reports whether the node owns a fragment of group, and the owners and the
+// candidates are the same in previous and current.
 func (repairer *Repairer) ownsUnchangedStripe(previous, current *placement.Map, group placement.Group) bool {
 	before, after := previous.GetStripe(group), current.GetStripe(group)
 	return !slices.Contains(after[:], nil) && !slices.Contains(before[:], nil) &&
 		slices.ContainsFunc(after[:], repairer.isSelf) && !current.IsStripeStale(group, previous.Version()) &&
+		slices.EqualFunc(previous.GetCandidates(group), current.GetCandidates(group), isSameProcess) &&
 		slices.EqualFunc(before[:], after[:], func(left, right *placement.Node) bool {
 			return isSameProcess(left, right) && left.IsOutDeferred == right.IsOutDeferred
 		})

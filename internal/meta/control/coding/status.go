@@ -15,6 +15,10 @@ func SumStatus(health nodehealth.Snapshot) *controlpb.CodingStatus {
 		return nil
 	}
 	domains := MeasureDomains(health.ClusterMap.StorageNodes)
+	// A stripe includes the limited nodes if it would otherwise survive the loss of no domain.
+	unlimited := MeasureSelectedDomains(health.ClusterMap.StorageNodes,
+		func(node *controlpb.StorageNode) bool { return node.HasWeight() && !node.IsStripeLimited })
+	domains.Tolerance = max(unlimited.Tolerance, min(domains.Tolerance, 1))
 	status := &controlpb.CodingStatus{
 		IsEnabled: setting.IsEnabled, AfterNs: setting.AfterNs, DomainTolerance: uint32(domains.Tolerance),
 		CountedEpoch: math.MaxUint64,

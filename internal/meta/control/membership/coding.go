@@ -47,6 +47,23 @@ func (e *Editor) SetCoding(request *controlpb.SetCodingRequest, current nodeheal
 	return nil
 }
 
+// LimitSmallDomains must follow the other edits of each version. It keeps the limits while coding is disabled,
+// because a change would only move the remaining fragments.
+func (e *Editor) LimitSmallDomains() {
+	if !e.Next.Coding.GetIsEnabled() || e.Next.GetClusterVersion() < version.Format8 {
+		return
+	}
+	isSmall := coding.SelectSmallDomains(e.Next.StorageNodes, e.Next.Coding.MinDomainTolerance)
+	for _, node := range e.Next.StorageNodes {
+		if isLimited := isSmall[nodehealth.GetDomainKey(node)]; node.State == stateActive &&
+			node.IsStripeLimited != isLimited {
+			node = e.editStorageNode(node.Id)
+			node.IsStripeLimited = isLimited
+			e.updateWeight(node)
+		}
+	}
+}
+
 // adoptFragments enables coding without further conversion if a node reports fragments that the map does not
 // know of, which happens after the restore of a backup from before coding was first enabled.
 func (e *Editor) adoptFragments(storage []nodehealth.StorageNode) {
@@ -87,12 +104,11 @@ func (e *Editor) checkCodingDomains(node, changed *controlpb.StorageNode) error 
 	hasWeight := func(other *controlpb.StorageNode) bool {
 		return other.HasWeight() || changed != nil && other.Id == node.Id
 	}
-	isActive := func(other *controlpb.StorageNode) bool { return other.State == stateActive }
 	nodes := slices.Delete(slices.Clone(e.Next.StorageNodes), int(node.Id-1), int(node.Id))
 	if changed != nil {
 		nodes = append(nodes, changed)
 	}
-	for _, isCounted := range []func(*controlpb.StorageNode) bool{hasWeight, isActive} {
+	for _, isCounted := range []func(*controlpb.StorageNode) bool{hasWeight, coding.IsActive} {
 		before := coding.MeasureSelectedDomains(e.Next.StorageNodes, isCounted)
 		after := coding.MeasureSelectedDomains(nodes, isCounted)
 		if shortage := after.DescribeNewShortage(before, e.Next.Coding.MinDomainTolerance); shortage != "" {

@@ -94,13 +94,13 @@ func (e *Editor) markUp(node *controlpb.StorageNode) {
 // updateWeight derives the placement inputs of a modifiable node from its other
 // fields, and drops the history before the clean version.
 func (e *Editor) updateWeight(node *controlpb.StorageNode) {
-	change := &controlpb.WeightChange{Version: e.Next.Version}
+	change := new(controlpb.WeightChange)
 	if e.acceptsBlocks(node) {
-		node.IsEvacuated = false
-		change.Weight, change.FailureDomain = placement.GetActiveWeight(node), node.FailureDomain
+		node.IsEvacuated, change = false, placement.GetActiveInputs(node)
 	}
+	change.Version = e.Next.Version
 	if current := node.GetWeightAt(e.Next.Version); current.GetWeight() == change.Weight &&
-		current.GetFailureDomain() == change.FailureDomain {
+		current.GetFailureDomain() == change.FailureDomain && current.GetIsStripeLimited() == change.IsStripeLimited {
 		return
 	}
 	atClean := node.GetWeightAt(e.Next.CleanVersion)

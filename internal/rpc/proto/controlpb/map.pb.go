@@ -641,9 +641,11 @@ type StorageNode struct {
 	// From the node's last RegisterStorageRequest.
 	DiskId string `protobuf:"bytes,16,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// From the same request.
-	MountPoint    string `protobuf:"bytes,17,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MountPoint string `protobuf:"bytes,17,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	// From format 8: WeightChange.is_stripe_limited while the node has a weight.
+	IsStripeLimited bool `protobuf:"varint,18,opt,name=is_stripe_limited,json=isStripeLimited,proto3" json:"is_stripe_limited,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StorageNode) Reset() {
@@ -795,14 +797,23 @@ func (x *StorageNode) GetMountPoint() string {
 	return ""
 }
 
+func (x *StorageNode) GetIsStripeLimited() bool {
+	if x != nil {
+		return x.IsStripeLimited
+	}
+	return false
+}
+
 // WeightChange gives a storage node's placement inputs from a map version on.
 type WeightChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Weight        uint64                 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
 	FailureDomain string                 `protobuf:"bytes,3,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From format 8: the node's domain is small, so it joins only its weight's share of the stripes.
+	IsStripeLimited bool `protobuf:"varint,4,opt,name=is_stripe_limited,json=isStripeLimited,proto3" json:"is_stripe_limited,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WeightChange) Reset() {
@@ -854,6 +865,13 @@ func (x *WeightChange) GetFailureDomain() string {
 		return x.FailureDomain
 	}
 	return ""
+}
+
+func (x *WeightChange) GetIsStripeLimited() bool {
+	if x != nil {
+		return x.IsStripeLimited
+	}
+	return false
 }
 
 var File_controlpb_map_proto protoreflect.FileDescriptor
@@ -914,7 +932,7 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"impairment\"O\n" +
 	"\tRaftGroup\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
-	"\x0fcreated_version\x18F \x01(\x04R\x0ecreatedVersion\"\xce\x04\n" +
+	"\x0fcreated_version\x18F \x01(\x04R\x0ecreatedVersion\"\xfa\x04\n" +
 	"\vStorageNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -936,11 +954,13 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\fis_evacuated\x18\x0f \x01(\bR\visEvacuated\x12\x17\n" +
 	"\adisk_id\x18\x10 \x01(\tR\x06diskId\x12\x1f\n" +
 	"\vmount_point\x18\x11 \x01(\tR\n" +
-	"mountPoint\"g\n" +
+	"mountPoint\x12*\n" +
+	"\x11is_stripe_limited\x18\x12 \x01(\bR\x0fisStripeLimited\"\x93\x01\n" +
 	"\fWeightChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12%\n" +
-	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomain*S\n" +
+	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomain\x12*\n" +
+	"\x11is_stripe_limited\x18\x04 \x01(\bR\x0fisStripeLimited*S\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x16\n" +

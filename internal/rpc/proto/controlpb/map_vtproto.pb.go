@@ -201,6 +201,7 @@ func (m *StorageNode) CloneVT() *StorageNode {
 	r.IsEvacuated = m.IsEvacuated
 	r.DiskId = m.DiskId
 	r.MountPoint = m.MountPoint
+	r.IsStripeLimited = m.IsStripeLimited
 	if rhs := m.Weights; rhs != nil {
 		tmpContainer := make([]*WeightChange, len(rhs))
 		for k, v := range rhs {
@@ -227,6 +228,7 @@ func (m *WeightChange) CloneVT() *WeightChange {
 	r.Version = m.Version
 	r.Weight = m.Weight
 	r.FailureDomain = m.FailureDomain
+	r.IsStripeLimited = m.IsStripeLimited
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -589,6 +591,9 @@ func (this *StorageNode) EqualVT(that *StorageNode) bool {
 	if this.MountPoint != that.MountPoint {
 		return false
 	}
+	if this.IsStripeLimited != that.IsStripeLimited {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -612,6 +617,9 @@ func (this *WeightChange) EqualVT(that *WeightChange) bool {
 		return false
 	}
 	if this.FailureDomain != that.FailureDomain {
+		return false
+	}
+	if this.IsStripeLimited != that.IsStripeLimited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1163,6 +1171,18 @@ func (m *StorageNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStripeLimited {
+		i--
+		if m.IsStripeLimited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.MountPoint) > 0 {
 		i -= len(m.MountPoint)
 		copy(dAtA[i:], m.MountPoint)
@@ -1323,6 +1343,16 @@ func (m *WeightChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStripeLimited {
+		i--
+		if m.IsStripeLimited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.FailureDomain) > 0 {
 		i -= len(m.FailureDomain)
@@ -1616,6 +1646,9 @@ func (m *StorageNode) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsStripeLimited {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1635,6 +1668,9 @@ func (m *WeightChange) SizeVT() (n int) {
 	l = len(m.FailureDomain)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsStripeLimited {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3463,6 +3499,26 @@ func (m *StorageNode) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MountPoint = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStripeLimited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStripeLimited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3584,6 +3640,26 @@ func (m *WeightChange) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FailureDomain = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStripeLimited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStripeLimited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
