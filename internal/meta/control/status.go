@@ -44,7 +44,11 @@ func (l *leader) buildStatus() *controlpb.Status {
 	l.checkMetadataDisks(&problems, current)
 	problems.CheckStorage(current, l.storageFaults.Load(), l.policy.getStorageTimeouts())
 	if shortage := status.Coding.GetShortage(); shortage != "" {
-		problems.AddWarning(shortage, "start or add storage nodes, or run 'vulcan coding disable'")
+		action := "start or add storage nodes"
+		if status.Coding.IsEnabled {
+			action += ", or run 'vulcan coding disable'"
+		}
+		problems.AddWarning(shortage, action)
 	}
 	l.checkRenewals(&problems)
 	l.checkClocks(&problems)

@@ -38,7 +38,8 @@ func (store *Store) PutFragment(key block.Hash, stored []byte, stamp ids.Epoch) 
 		recordHeader: recordHeader{hash: key, length: len(stored), stamp: stamp, kind: Kind(header.Index + 1)},
 		tree:         zeros[:block.TreeSize(len(stored))], data: stored,
 	}
-	return store.putRecord(written, relocationAppender)
+	_, err := store.Lookup(header.Hash)
+	return store.putRecord(written, relocationAppender, store.space.getOverdraftBytes(err == nil))
 }
 
 // ReadFragment returns a range of a fragment's slice in a bufpool buffer, followed by its prefix if withPrefix

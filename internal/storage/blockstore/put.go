@@ -108,10 +108,10 @@ func (store *Store) Put(hash block.Hash, data []byte, stamp ids.Epoch, hint Cach
 		return 0, fserr.New(fserr.Corrupt, "block %s: the %d bytes received have hash %s", hash, len(data), actual)
 	}
 	written := &record{recordHeader: recordHeader{hash: hash, length: len(data), stamp: stamp}, tree: tree, data: data}
-	return store.putRecord(written, selectAppender(len(data), hint))
+	return store.putRecord(written, selectAppender(len(data), hint), 0)
 }
 
-func (store *Store) putRecord(written *record, target appenderID) (ids.Epoch, error) {
+func (store *Store) putRecord(written *record, target appenderID, overdraftBytes int64) (ids.Epoch, error) {
 	if err := store.acquire(); err != nil {
 		return 0, err
 	}
@@ -121,7 +121,7 @@ func (store *Store) putRecord(written *record, target appenderID) (ids.Epoch, er
 	}
 	size := getRecordSize(written.length)
 	defer store.pendingBytes.Add(-size)
-	if err := store.checkSpace(store.pendingBytes.Add(size)); err != nil {
+	if err := store.checkSpace(store.pendingBytes.Add(size), overdraftBytes); err != nil {
 		return 0, err
 	}
 	err := store.appendRecords(target, written)

@@ -80,6 +80,8 @@ type Usage struct {
 	GarbageBytes int64
 	// AvailableBytes is what puts can still add.
 	AvailableBytes int64
+	// FragmentAvailableBytes is what any fragments can still add, which includes a part of the reserve.
+	FragmentAvailableBytes int64
 	// CapacityBytes is the configured capacity, or else the size of the disk.
 	CapacityBytes int64
 }
@@ -97,19 +99,32 @@ func (store *Store) GetUsage() (Usage, error) {
 		UnverifiedCount: store.index.unverifiedCount.Load(),
 		LiveBytes:       total.liveBytes,
 		GarbageBytes:    max(total.getAllocatedBytes()-total.liveBytes, 0),
-		AvailableBytes:  availableBytes,
+		AvailableBytes:  max(availableBytes, 0),
 		CapacityBytes:   store.space.capacityBytes,
+
+		FragmentAvailableBytes: max(availableBytes+store.space.getOverdraftBytes(false), 0),
 	}, err
 }
 
+// getOverdraftBytes returns how far a fragment may enter the reserve, so that conversion can free a full store. One
+// that replaces a local copy may go further, so that other fragments cannot block the conversions that free space.
+func (limits spaceLimits) getOverdraftBytes(replacesCopy bool) int64 {
+	quarterBytes := min(limits.reserveBytes, limits.diskReserveBytes) / 4
+	if replacesCopy {
+		return 3 * quarterBytes
+	}
+	return 2 * quarterBytes
+}
+
+// getAvailableBytes is negative within the reserve.
 func (store *Store) getAvailableBytes(usedBytes int64) (int64, error) {
 	_, freeBytes, err := measureDisk(store.options)
 	limits := store.space
-	return max(min(limits.capacityBytes-limits.reserveBytes-usedBytes, freeBytes-limits.diskReserveBytes), 0), err
+	return min(limits.capacityBytes-limits.reserveBytes-usedBytes, freeBytes-limits.diskReserveBytes), err
 }
 
-// checkSpace refuses a put if the pending records would enter the reserve.
-func (store *Store) checkSpace(pendingBytes int64) error {
+// checkSpace refuses a put if the pending records would take more than overdraftBytes of the reserve.
+func (store *Store) checkSpace(pendingBytes, overdraftBytes int64) error {
 	usedBytes := store.index.getTotal().getAllocatedBytes()
 	capacityLeftBytes := store.space.capacityBytes - store.space.reserveBytes - usedBytes
 	if time.Since(processStartTime) < time.Duration(store.ampleSpaceDeadline.Load()) &&
@@ -120,9 +135,9 @@ func (store *Store) checkSpace(pendingBytes int64) error {
 	if err == nil && availableBytes >= ampleSpaceBytes {
 		store.ampleSpaceDeadline.Store(int64(time.Since(processStartTime) + ampleSpaceLifetime))
 	}
-	if err == nil && pendingBytes > availableBytes {
+	if err == nil && pendingBytes > availableBytes+overdraftBytes {
 		return fserr.New(fserr.NoSpace, "block store %q has %d bytes available and %d bytes of puts in progress",
-			store.options.Directory, availableBytes, pendingBytes)
+			store.options.Directory, max(availableBytes, 0), pendingBytes)
 	}
 	return err
 }

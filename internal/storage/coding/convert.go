@@ -12,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
@@ -22,8 +23,6 @@ const (
 	// A scan that leaves work is repeated after a delay between these.
 	minRetryDelay = 500 * time.Millisecond
 	maxRetryDelay = time.Minute
-	// A conversion to copies leaves each node 1 byte available per this many bytes of capacity.
-	capacityBytesPerReservedByte = 20
 )
 
 // ObserveSweep must follow each sweep. Its cycle may have made blocks cold.
@@ -105,8 +104,25 @@ func (pass *Pass) selectReplaceableCopies(tasks []*task) []*task {
 func (pass *Pass) encodeCopies(ctx context.Context, tasks []*task) error {
 	tasks = pass.selectReplaceableCopies(tasks)
 	pass.offerFragments(ctx, tasks, actionQuery, nil)
-	return pass.replaceCopies(ctx,
-		selectTasks(tasks, func(t *task) bool { return areAllOwners(t.fragmentOwners, pass.canStoreFragment) }))
+	isReachable := func(t *task) bool { return areAllOwners(t.fragmentOwners, pass.isReachable) }
+	lacksBatchSpace := func(target owner) bool { return pass.lacksSpace(target, len(tasks)*maxFragmentBytes) }
+	var ample, scarce []*task
+	for _, t := range selectTasks(tasks, isReachable) {
+		if slices.ContainsFunc(t.fragmentOwners, lacksBatchSpace) {
+			scarce = append(scarce, t)
+		} else {
+			ample = append(ample, t)
+		}
+	}
+	err := pass.replaceCopies(ctx, ample)
+	// Incomplete stripes would use up the last space, so these are converted one at a time.
+	pass.offerCopies(ctx, scarce, false)
+	for _, t := range scarce {
+		if err == nil && isReachable(t) && pass.canConvertIntoReserve(t) {
+			err = pass.replaceCopies(ctx, []*task{t})
+		}
+	}
+	return err
 }
 
 // replaceCopies drops each copy whose fragments all owners have just reread or built (B5).
@@ -137,8 +153,7 @@ func (pass *Pass) decodeFragments(ctx context.Context, tasks []*task) error {
 	pass.offerCopies(ctx, tasks, false)
 	canStoreCopy := func(target owner) bool {
 		capacityBytes := pass.clusterMap.Record().StorageNodes[target.ID-1].CapacityBytes
-		return pass.isReachable(target) &&
-			!pass.lacksSpace(target, block.MaxSize+int(capacityBytes/capacityBytesPerReservedByte))
+		return pass.isReachable(target) && !pass.lacksSpace(target, storagepb.GetDecodingBytes(capacityBytes))
 	}
 	return pass.replaceFragments(ctx,
 		selectTasks(tasks, func(t *task) bool { return areAllOwners(t.copyOwners, canStoreCopy) }))

@@ -92,7 +92,9 @@ func (pass *Pass) sendOffers(ctx context.Context, offers map[ids.NodeID][]offer,
 		}
 		pass.mu.Lock()
 		defer pass.mu.Unlock()
-		pass.spaces[node.ID] = nodeSpace{response.GetUsedBytes(), response.GetAvailableBytes()}
+		pass.spaces[node.ID] = nodeSpace{
+			response.GetUsedBytes(), response.GetAvailableBytes(), response.GetFragmentAvailableBytes(),
+		}
 		return err
 	})
 }

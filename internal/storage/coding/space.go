@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
@@ -14,7 +15,7 @@ import (
 const spareLimitPercent = 60
 
 // nodeSpace is the space of a node, as it has last answered an offer.
-type nodeSpace struct{ usedBytes, availableBytes uint64 }
+type nodeSpace struct{ usedBytes, availableBytes, fragmentAvailableBytes uint64 }
 
 func (space nodeSpace) hasSpareBytes(byteCount int) bool {
 	return space.usedBytes+uint64(byteCount) < (space.usedBytes+space.availableBytes)/100*spareLimitPercent
@@ -24,7 +25,8 @@ func (space nodeSpace) hasSpareBytes(byteCount int) bool {
 func NewOfferResponse(stored []bool, usage blockstore.Usage) *storagepb.OfferResponse {
 	return &storagepb.OfferResponse{
 		Stored: stored, AvailableBytes: uint64(usage.AvailableBytes),
-		UsedBytes: uint64(usage.LiveBytes + usage.GarbageBytes),
+		UsedBytes:              uint64(usage.LiveBytes + usage.GarbageBytes),
+		FragmentAvailableBytes: uint64(usage.FragmentAvailableBytes),
 	}
 }
 
@@ -34,6 +36,19 @@ func (pass *Pass) lacksSpace(target owner, byteCount int) bool {
 	defer pass.mu.Unlock()
 	space, isKnown := pass.spaces[target.ID]
 	return !target.isStored && isKnown && !storagepb.HasSpace(space.availableBytes, byteCount)
+}
+
+// canConvertIntoReserve reports whether each owner can take its fragment of t, if necessary in its store's reserve.
+func (pass *Pass) canConvertIntoReserve(t *task) bool {
+	pass.mu.Lock()
+	defer pass.mu.Unlock()
+	fragmentBytes := fragment.PrefixSize + fragment.GetStride(t.blockLength)
+	return areAllOwners(t.fragmentOwners, func(target owner) bool {
+		space := pass.spaces[target.ID]
+		hasCopy := func(holder owner) bool { return holder.ID == target.ID && holder.isStored }
+		return target.isStored || pass.isSelf(target.Node) || slices.ContainsFunc(t.copyOwners, hasCopy) ||
+			storagepb.HasSpace(max(space.availableBytes, space.fragmentAvailableBytes), fragmentBytes)
+	})
 }
 
 // lacksSpareSpace reports whether this node has answered that it has reached spareLimitPercent.

@@ -87,6 +87,8 @@ func (set *Set) GetUsage() (total blockstore.Usage, err error) {
 		total.LiveBytes += status.LiveBytes
 		total.GarbageBytes += status.GarbageBytes
 		addSaturating(&total.AvailableBytes, status.AvailableBytes)
+		// The remainders of several disks do not add up to a fragment.
+		total.FragmentAvailableBytes = max(total.FragmentAvailableBytes, status.FragmentAvailableBytes)
 		addSaturating(&total.CapacityBytes, status.CapacityBytes)
 		err = cmp.Or(err, status.usageErr)
 	}

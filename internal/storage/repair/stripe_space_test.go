@@ -10,7 +10,11 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
 )
 
 func (cluster *codingCluster) setUsedPercent(usedPercent int64) {
@@ -117,5 +121,21 @@ func TestStampBuildsFragmentsThatRepairHasNotMoved(t *testing.T) {
 	}
 	require.True(t, cluster.stampBlock(youngStamp))
 	cluster.sweepWithoutMarks()
+	cluster.requireRecords(0, 11)
+}
+
+func TestConversionUsesTheReserveOfFullNodes(t *testing.T) {
+	cluster := newCodingCluster(t, 12)
+	// One node with a copy and one without are full.
+	for _, node := range []*codingNode{cluster.getCandidates()[1], cluster.getCandidates()[5]} {
+		for seed, length := 2, block.MaxSize; length >= block.GroupSize; seed++ {
+			filler := storagetest.MakeBlock(seed, length)
+			if _, err := node.store.Put(filler.Hash, filler.Data, youngStamp, blockstore.BypassCache); err != nil {
+				fserrtest.RequireKind(t, err, fserr.NoSpace)
+				length /= 2
+			}
+		}
+	}
+	cluster.convertAll()
 	cluster.requireRecords(0, 11)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
+	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -72,4 +73,19 @@ func TestColdEpochIsCurrentUntilSampleReachesTheAge(t *testing.T) {
 	require.True(t, IsColdEpochCurrent(last, setting, time.Unix(3599, 0)))
 	require.False(t, IsColdEpochCurrent(last, setting, time.Unix(3600, 0)))
 	require.False(t, IsColdEpochCurrent(last, &controlpb.Coding{IsEnabled: true}, time.Unix(1, 0)))
+}
+
+func TestStatusNamesNodeThatLacksSpaceForConversion(t *testing.T) {
+	for _, isEnabled := range []bool{true, false} {
+		health := nodehealth.Snapshot{ClusterMap: placementtest.NewRecord(slices.Repeat([]string{"address"}, 12)...)}
+		health.ClusterMap.Coding = &controlpb.Coding{IsEnabled: isEnabled}
+		for _, node := range health.ClusterMap.StorageNodes {
+			health.Storage = append(health.Storage, nodehealth.StorageNode{Node: node, Report: &controlpb.StorageReport{
+				AvailableBytes: 1 << 30, Coding: &controlpb.CodingReport{ColdCopyBytes: 1, FragmentBytes: 1},
+			}})
+		}
+		require.Empty(t, SumStatus(health).Shortage)
+		health.Storage[4].Report.AvailableBytes = 0
+		require.Contains(t, SumStatus(health).Shortage, "lack space, such as storage-5")
+	}
 }

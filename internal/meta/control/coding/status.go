@@ -1,11 +1,15 @@
 package coding
 
 import (
+	"fmt"
 	"math"
 
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
 // SumStatus returns nil if coding was never enabled.
@@ -44,7 +48,30 @@ func SumStatus(health nodehealth.Snapshot) *controlpb.CodingStatus {
 	} else if status.FragmentBytes > 0 {
 		status.PendingBytes = max(status.CodedBytes, 1) // The last fragments may be parity.
 	}
+	if status.Shortage == "" && status.PendingBytes > 0 {
+		status.Shortage = describeFullNodes(health)
+	}
 	return status
+}
+
+// describeFullNodes returns which nodes lack the space for the conversion, or "".
+func describeFullNodes(health nodehealth.Snapshot) string {
+	var names []string
+	for _, storage := range health.Storage {
+		requiredBytes := block.MaxSize / fragment.DataCount
+		if !health.ClusterMap.Coding.IsEnabled {
+			requiredBytes = storagepb.GetDecodingBytes(storage.Node.CapacityBytes)
+		}
+		if storage.Node.HasWeight() && storage.Report != nil &&
+			!storagepb.HasSpace(storage.Report.AvailableBytes, requiredBytes) {
+			names = append(names, storage.Node.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the conversion is slow or stopped, because %d of the storage nodes lack space, such as %s; "+
+		"if that stays, delete files or add storage nodes", len(names), names[0])
 }
 
 // GetLogicalBytes returns a node's share of the size of all blocks.

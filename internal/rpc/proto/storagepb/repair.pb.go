@@ -129,9 +129,11 @@ type OfferResponse struct {
 	// The bytes that puts can still use.
 	AvailableBytes uint64 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	// From format 8: the bytes of the node's segments.
-	UsedBytes     uint64 `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsedBytes uint64 `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// From format 8: the bytes that fragments can still use on one disk, even if puts cannot.
+	FragmentAvailableBytes uint64 `protobuf:"varint,4,opt,name=fragment_available_bytes,json=fragmentAvailableBytes,proto3" json:"fragment_available_bytes,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *OfferResponse) Reset() {
@@ -181,6 +183,13 @@ func (x *OfferResponse) GetAvailableBytes() uint64 {
 func (x *OfferResponse) GetUsedBytes() uint64 {
 	if x != nil {
 		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *OfferResponse) GetFragmentAvailableBytes() uint64 {
+	if x != nil {
+		return x.FragmentAvailableBytes
 	}
 	return 0
 }
@@ -390,12 +399,13 @@ const file_storagepb_repair_proto_rawDesc = "" +
 	"\x06stamps\x18\x05 \x03(\x04R\x06stamps\x12\x18\n" +
 	"\aconfirm\x18\x06 \x01(\bR\aconfirm\x12\x1f\n" +
 	"\vis_fallback\x18\a \x01(\bR\n" +
-	"isFallback\"o\n" +
+	"isFallback\"\xa9\x01\n" +
 	"\rOfferResponse\x12\x16\n" +
 	"\x06stored\x18\x01 \x03(\bR\x06stored\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x03 \x01(\x04R\tusedBytes\"D\n" +
+	"used_bytes\x18\x03 \x01(\x04R\tusedBytes\x128\n" +
+	"\x18fragment_available_bytes\x18\x04 \x01(\x04R\x16fragmentAvailableBytes\"D\n" +
 	"\x14RequestRepairRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x14\n" +
 	"\x05marks\x18\x02 \x03(\x06R\x05marks\"[\n" +

@@ -58,6 +58,7 @@ func (m *OfferResponse) CloneVT() *OfferResponse {
 	r := new(OfferResponse)
 	r.AvailableBytes = m.AvailableBytes
 	r.UsedBytes = m.UsedBytes
+	r.FragmentAvailableBytes = m.FragmentAvailableBytes
 	if rhs := m.Stored; rhs != nil {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
@@ -217,6 +218,9 @@ func (this *OfferResponse) EqualVT(that *OfferResponse) bool {
 		return false
 	}
 	if this.UsedBytes != that.UsedBytes {
+		return false
+	}
+	if this.FragmentAvailableBytes != that.FragmentAvailableBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -450,6 +454,11 @@ func (m *OfferResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FragmentAvailableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentAvailableBytes))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.UsedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedBytes))
@@ -707,6 +716,9 @@ func (m *OfferResponse) SizeVT() (n int) {
 	}
 	if m.UsedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedBytes))
+	}
+	if m.FragmentAvailableBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FragmentAvailableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1162,6 +1174,25 @@ func (m *OfferResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UsedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentAvailableBytes", wireType)
+			}
+			m.FragmentAvailableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentAvailableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

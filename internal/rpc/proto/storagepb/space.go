@@ -10,6 +10,10 @@ func HasSpace(availableBytes uint64, blockLength int) bool {
 	return availableBytes >= uint64(blockLength+recordOverheadBytes)
 }
 
+// GetDecodingBytes returns the available bytes that a node needs to take a copy while coding is disabled. The
+// conversion leaves it a twentieth of capacityBytes.
+func GetDecodingBytes(capacityBytes uint64) int { return block.MaxSize + int(capacityBytes/20) }
+
 // IsFull reports whether a node with availableBytes may refuse a block.
 func IsFull(availableBytes uint64) bool {
 	return !HasSpace(availableBytes, block.MaxSize)
