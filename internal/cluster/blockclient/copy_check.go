@@ -52,17 +52,7 @@ func (c *Client) CheckCopies(ctx context.Context, hashes []block.Hash) (hasCopie
 		calls.Wait()
 	}
 	askOtherCandidates := sync.OnceFunc(func() {
-		askNodes(func(group placement.Group) []*placement.Node {
-			owners, candidates := clusterMap.GetOwners(group), clusterMap.GetCandidates(group)
-			if clusterMap.Record().Coding != nil {
-				for _, node := range clusterMap.GetStripe(group) {
-					if node != nil && !slices.Contains(candidates, node) {
-						candidates = append(candidates, node)
-					}
-				}
-			}
-			return slices.DeleteFunc(candidates, func(node *placement.Node) bool { return slices.Contains(owners, node) })
-		})
+		askNodes(func(group placement.Group) []*placement.Node { return listOtherCandidates(clusterMap, group) })
 	})
 	hedge := time.AfterFunc(checkHedgeDelay, askOtherCandidates)
 	askNodes(clusterMap.GetOwners)
@@ -74,6 +64,19 @@ func (c *Client) CheckCopies(ctx context.Context, hashes []block.Hash) (hasCopie
 		hasCopies[index] = records[index].isSafe.Load()
 	}
 	return hasCopies
+}
+
+// listOtherCandidates returns the nodes besides the owners that may have a new copy or a fragment of group.
+func listOtherCandidates(clusterMap *placement.Map, group placement.Group) []*placement.Node {
+	candidates := clusterMap.GetCandidates(group)
+	if clusterMap.Record().Coding != nil {
+		for _, node := range clusterMap.GetStripe(group) {
+			if node != nil && !slices.Contains(candidates, node) {
+				candidates = append(candidates, node)
+			}
+		}
+	}
+	return candidates[min(len(candidates), placement.CopyCount):]
 }
 
 // foundRecords is what the nodes have shown of one block.
