@@ -6,4 +6,5 @@
 - **Fix.** A deletion finishes its requests in progress when it is cancelled. After an unanswered one, or a kill, the target gets a record
   with a deadline, and a push waits for that before it sends a snapshot. See [the design](../mirror-faults.md).
 - **Cost.** Such a push to S3 waits for up to 20 minutes.
-- **Test.** `TestMirrorPushWaitsForDeletionWithUnknownOutcome`
+- **Test.** `TestMirrorPushWaitsForDeletionWithUnknownOutcome`,
+  `TestMirrorPushWaitsForRequestsOfKilledDeletion`

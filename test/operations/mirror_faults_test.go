@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os/exec"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -193,4 +194,30 @@ func TestMirrorPushWaitsForDeletionWithUnknownOutcome(t *testing.T) {
 	require.NoError(t, err)
 	deliverDeletion()
 	f.requireMirror("verify", "TARGET")
+}
+
+func TestMirrorPushWaitsForRequestsOfKilledDeletion(t *testing.T) {
+	f := startS3FaultFixture(t)
+	f.requireMirror("push", "/data", "TARGET")
+	deletionStarts := make(chan struct{})
+	reportStart := sync.OnceFunc(func() { close(deletionStarts) })
+	f.injectFault(func(request *http.Request) bool { return isBlockRequest(request, http.MethodDelete) },
+		func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+			reportStart()
+			<-request.Context().Done()
+		})
+	deletion := exec.CommandContext(t.Context(), f.Executable, f.makeArguments("delete", "TARGET", "first")...)
+	require.NoError(t, deletion.Start())
+	<-deletionStarts
+	require.NoError(t, deletion.Process.Kill())
+	require.Error(t, deletion.Wait())
+
+	push, err := mirror.NewPush(t.Context(), f.files, "/data")
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	push.Target, push.Location, push.ReportWait = f.openTarget(), "target", func(time.Time) { cancel() }
+	_, err = mirror.PushSnapshots(ctx, push)
+	require.ErrorIs(t, err, context.Canceled)
+	require.Empty(t, f.listMirroredNames())
 }
