@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
@@ -70,7 +71,11 @@ func (o *eraseOptions) openErasure(
 		}
 	}
 	if o.resumedPath == "" {
-		return erasure.Start(ctx, clientcore.Get(cluster), paths, o.Options)
+		job, err := erasure.Start(ctx, clientcore.Get(cluster), paths, o.Options)
+		if err != nil {
+			return nil, err
+		}
+		return job, job.AdoptPending(filepath.Dir(o.receiptPath))
 	}
 	receipt, err := erasure.ReadReceipt(o.resumedPath)
 	if err != nil {
@@ -99,7 +104,7 @@ func (o *eraseOptions) runErasure(
 		if err != nil || o.isDryRun {
 			return err
 		}
-		return fmt.Errorf("nothing was erased, because of %s", english.Plural(len(receipt.Holders), "other holder", ""))
+		return o.describeRefusal(job)
 	}
 	if !o.isConfirmed {
 		writeErasurePlan(os.Stderr, receipt)
@@ -110,7 +115,7 @@ func (o *eraseOptions) runErasure(
 		}
 	}
 	if o.receiptPath == "" {
-		o.receiptPath = "erasure-" + receipt.StartTime.Format("20060102T150405.000Z") + ".json"
+		o.receiptPath = receipt.GetBaseName() + ".json"
 	}
 	err = job.Run(ctx, o.receiptPath)
 	if _ = bar.Clear(); err == nil {
@@ -123,7 +128,24 @@ func (o *eraseOptions) runErasure(
 		return err
 	}
 	err = fmt.Errorf("the erasure is incomplete; continue it with \"vulcan erase --resume %s\"", o.receiptPath)
+	if unmatched := receipt.UnmatchedPaths; len(unmatched) > 0 {
+		err = fmt.Errorf("the erasure is incomplete, because %s matched no file, such as %q",
+			english.Plural(len(unmatched), "path", ""), unmatched[0])
+	}
 	return exitError{err, exitUnhealthy}
+}
+
+// describeRefusal also stores the blocks that a new erasure has found, for its repetition.
+func (o *eraseOptions) describeRefusal(job *erasure.Erasure) error {
+	refusal := "nothing was erased, because of " + english.Plural(len(job.Receipt.Holders), "other holder", "")
+	if o.resumedPath != "" {
+		return errors.New(refusal)
+	}
+	pendingPath, err := job.WritePending(filepath.Dir(o.receiptPath))
+	if err != nil {
+		return fmt.Errorf("%s; %w", refusal, err)
+	}
+	return fmt.Errorf("%s; keep %s, which the repeated command reads", refusal, pendingPath)
 }
 
 func writeErasurePlan(output io.Writer, receipt *erasure.Receipt) {

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"syscall"
@@ -52,11 +53,13 @@ type Erasure struct {
 	clusterMap *placement.Map
 	hashes     map[block.Hash]bool
 	// suffixes has, for each present or former directory on a path, the rest of that path.
-	suffixes map[uint64][]string
+	suffixes map[uint64][]pathSuffix
 	// directoryPaths is the cache of findDirectoryPath.
 	directoryPaths map[uint64]string
 	// names has the present and former names of the files, as of the last ListHolders.
 	names []*shardpb.FoundName
+	// pendingPaths has the files that AdoptPending has read.
+	pendingPaths []string
 }
 
 // Start finds the files that have, or had, one of paths. It changes nothing.
@@ -67,7 +70,7 @@ func Start(ctx context.Context, core *fsclient.Client, paths []string, options O
 		receipt.Paths, receipt.RawPaths = append(receipt.Paths, cleaned), append(receipt.RawPaths, []byte(cleaned))
 	}
 	receipt.StartTime = time.Unix(0, core.Clock.Now()).UTC()
-	receipt.NamedSince = receipt.StartTime
+	receipt.NamedSince, receipt.UnmatchedPaths = receipt.StartTime, slices.Clone(receipt.RawPaths)
 	return newErasure(ctx, core, receipt, options, true)
 }
 
@@ -84,14 +87,15 @@ func newErasure(
 ) (_ *Erasure, err error) {
 	e := &Erasure{
 		Receipt: receipt, core: core, options: options, clusterMap: core.Control.GetMap(),
-		suffixes: make(map[uint64][]string),
+		suffixes: make(map[uint64][]pathSuffix),
 	}
 	if e.hashes, err = receipt.decodeHashes(); err != nil {
 		return nil, err
 	}
 	for _, rawPath := range receipt.RawPaths {
 		search := pathSearch{erasure: e, path: string(rawPath), addsFiles: addsFiles}
-		if err := search.visitDirectory(ctx, uint64(ids.RootInode), string(rawPath[1:]), true); err != nil {
+		err := search.visitDirectory(ctx, uint64(ids.RootInode), string(rawPath[1:]), period{0, math.MaxInt64})
+		if err != nil {
 			return nil, fmt.Errorf("erase %s: %w", rawPath, err)
 		}
 	}
@@ -117,6 +121,7 @@ func (e *Erasure) listHashes() []block.Hash {
 func (e *Erasure) Run(ctx context.Context, receiptPath string) error {
 	e.Receipt.IsComplete, e.Receipt.EndTime = false, time.Time{}
 	steps := []func(context.Context) error{
+		func(context.Context) error { return e.removePending() },
 		e.removeNames, e.ListHolders, e.reclaimFiles, e.ListHolders, e.purgeNodes, e.checkNoSplit,
 	}
 	for _, step := range steps {

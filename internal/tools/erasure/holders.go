@@ -23,6 +23,9 @@ const (
 
 	reasonBlocks = "it has blocks of the file"
 	reasonPath   = "it has a version of the path"
+
+	problemUnmatched = "no file has this path in the tree, its history or a snapshot; check its spelling, " +
+		"since the copies and open handles of a file that has left history cannot be found"
 )
 
 // references is what all shards have for some marks or inodes.
@@ -57,6 +60,9 @@ func (e *Erasure) ListHolders(ctx context.Context) error {
 		return err
 	}
 	e.addVersionsOfTrees(ctx, trees)
+	for _, raw := range e.Receipt.UnmatchedPaths {
+		e.Receipt.Outcomes = append(e.Receipt.Outcomes, Outcome{"path", string(raw), problemUnmatched})
+	}
 	e.Receipt.Hashes = []string{}
 	var marks []uint64
 	for _, hash := range e.listHashes() {

@@ -1,9 +1,11 @@
 package erasure
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -23,16 +25,29 @@ type pathSearch struct {
 	addsFiles bool
 }
 
-// visitDirectory follows suffix from directory. isCurrent is set if the path leads through directory now.
-func (s pathSearch) visitDirectory(ctx context.Context, directory uint64, suffix string, isCurrent bool) error {
+// period is the time during which a path led to an inode. endNs is math.MaxInt64 if it still does.
+type period struct{ startNs, endNs int64 }
+
+func (p period) isCurrent() bool { return p.endNs == math.MaxInt64 }
+
+func (p period) intersect(span *namespacepb.NameSpan) (_ period, isEmpty bool) {
+	common := period{max(p.startNs, span.StartNs), min(p.endNs, cmp.Or(span.EndNs, math.MaxInt64))}
+	return common, common.startNs > common.endNs
+}
+
+// pathSuffix is the rest of an erased path, which led through one directory until endNs.
+type pathSuffix struct {
+	path, suffix string
+	endNs        int64
+}
+
+// visitDirectory follows suffix from directory, through which the path led during named.
+func (s pathSearch) visitDirectory(ctx context.Context, directory uint64, suffix string, named period) error {
 	e := s.erasure
 	if suffix == "" {
 		return syscall.EISDIR
 	}
-	if slices.Contains(e.suffixes[directory], suffix) && !isCurrent {
-		return nil
-	}
-	e.suffixes[directory] = append(e.suffixes[directory], suffix)
+	e.suffixes[directory] = append(e.suffixes[directory], pathSuffix{s.path, suffix, named.endNs})
 	name, rest, hasRest := strings.Cut(suffix, "/")
 	spans, isComplete, err := e.listSpans(ctx, directory, name)
 	if err != nil {
@@ -42,10 +57,12 @@ func (s pathSearch) visitDirectory(ctx context.Context, directory uint64, suffix
 		e.Receipt.NamedSince = time.Time{}
 	}
 	for _, span := range spans {
-		isPresent, isDirectory := isCurrent && span.EndNs == 0, span.Entry.IsDirectory()
+		common, isEmpty := named.intersect(span)
+		isPresent, isDirectory := common.isCurrent(), span.Entry.IsDirectory()
 		switch {
+		case isEmpty: // The directory had another path then.
 		case hasRest && isDirectory:
-			err = s.visitDirectory(ctx, span.Entry.Inode, rest, isPresent)
+			err = s.visitDirectory(ctx, span.Entry.Inode, rest, common)
 		case !s.addsFiles:
 		case isPresent && isDirectory:
 			err = fmt.Errorf("%w; give the paths of its files", syscall.EISDIR)
@@ -55,6 +72,7 @@ func (s pathSearch) visitDirectory(ctx context.Context, directory uint64, suffix
 			err = syscall.ENOTDIR
 		case !hasRest && !isDirectory:
 			e.addFile(File{Inode: span.Entry.Inode, Path: s.path})
+			e.recordMatch(s.path)
 			if start := time.Unix(0, span.StartNs).UTC(); start.Before(e.Receipt.NamedSince) {
 				e.Receipt.NamedSince = start
 			}
@@ -64,6 +82,11 @@ func (s pathSearch) visitDirectory(ctx context.Context, directory uint64, suffix
 		}
 	}
 	return nil
+}
+
+func (e *Erasure) recordMatch(path string) {
+	e.Receipt.UnmatchedPaths = slices.DeleteFunc(e.Receipt.UnmatchedPaths,
+		func(raw []byte) bool { return string(raw) == path })
 }
 
 func (e *Erasure) addFile(added File) {
@@ -127,7 +150,7 @@ func (e *Erasure) findDirectoryPath(ctx context.Context, inode uint64) (string, 
 	siblings, _, err := e.listSpans(ctx, directory.Parent, "")
 	var last *namespacepb.NameSpan
 	for _, span := range siblings {
-		isLater := last == nil || last.EndNs != 0 && span.EndNs > last.EndNs // The present entries come first.
+		isLater := last == nil || last.EndNs != 0 && (span.EndNs == 0 || span.EndNs > last.EndNs)
 		if span.Entry.Inode == directory.Attributes.Inode && isLater {
 			last = span
 		}

@@ -11,7 +11,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
 )
 
-const receiptFormat = 1
+const (
+	receiptFormat = 1
+	receiptPrefix = "erasure-"
+)
 
 // Outcome is what an erasure has established about one node, disk, mount, target or file.
 type Outcome struct {
@@ -46,9 +49,11 @@ type Receipt struct {
 	IsComplete bool     `json:"is_complete"`
 	Paths      []string `json:"paths"`
 	// RawPaths has Paths without the loss that JSON causes in a name that is not UTF-8.
-	RawPaths  [][]byte  `json:"paths_base64"`
-	StartTime time.Time `json:"start_time"`
-	EndTime   time.Time `json:"end_time,omitzero"`
+	RawPaths [][]byte `json:"paths_base64"`
+	// UnmatchedPaths has those of RawPaths at which neither the tree, its history nor a snapshot had a file.
+	UnmatchedPaths [][]byte  `json:"unmatched_paths_base64,omitempty"`
+	StartTime      time.Time `json:"start_time"`
+	EndTime        time.Time `json:"end_time,omitzero"`
 	// The shards may have had one of the names from NamedSince to NamedUntil. A zero time is no bound.
 	NamedSince time.Time `json:"named_since,omitzero"`
 	NamedUntil time.Time `json:"named_until,omitzero"`
@@ -56,6 +61,11 @@ type Receipt struct {
 	Holders    []Holder  `json:"holders"`
 	Outcomes   []Outcome `json:"outcomes"`
 	Hashes     []string  `json:"hashes"`
+}
+
+// GetBaseName returns the default name of the receipt's file, without an extension.
+func (r *Receipt) GetBaseName() string {
+	return receiptPrefix + r.StartTime.Format("20060102T150405.000Z")
 }
 
 // ReadReceipt loads the file of an earlier erasure.

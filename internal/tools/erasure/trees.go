@@ -25,6 +25,7 @@ type tree struct {
 	// series is 0 for a snapshot of another cluster.
 	series uint64
 	path   string
+	timeNs int64
 	// target is nil in the cluster.
 	target *target.Target
 }
@@ -47,7 +48,7 @@ func (e *Erasure) listTrees(ctx context.Context) (_ *treeSet, err error) {
 			set.trees = append(set.trees, &tree{
 				holder:   Holder{Kind: "snapshot", Name: name, Action: "run \"vulcan snapshot delete " + name + "\""},
 				readNode: snapshot.NewStore(e.core).ReadNode, root: listed.Root,
-				series: series.Directory, path: string(series.Path),
+				series: series.Directory, path: string(series.Path), timeNs: listed.TimeNs,
 			})
 		}
 		for _, record := range series.Mirrors {
@@ -75,6 +76,7 @@ func (e *Erasure) addTarget(ctx context.Context, set *treeSet, record *snapshotp
 			break
 		}
 		added := &tree{readNode: mirror.NewNodeReader(opened), root: root.Snapshot.Root, path: string(root.Path)}
+		added.timeNs = root.Snapshot.TimeNs
 		added.target, added.holder = opened, Holder{
 			Kind: "mirror", Name: fmt.Sprintf("%s: %s %s", record.Location, root.Path, root.Snapshot.Name),
 			Action: "delete " + root.ID + " with \"vulcan mirror delete\"",
@@ -90,22 +92,24 @@ func (e *Erasure) addTarget(ctx context.Context, set *treeSet, record *snapshotp
 	return err
 }
 
-// listSuffixes returns the erased paths that lie below a directory, relative to it.
-func (e *Erasure) listSuffixes(directory uint64, directoryPath string) []string {
-	suffixes := slices.Clone(e.suffixes[directory])
+// listSuffixes returns the erased paths that a snapshot of directory from timeNs may have. They include those that
+// led through the directory only later, because the same file may have had another path then.
+func (e *Erasure) listSuffixes(directory uint64, directoryPath string, timeNs int64) []pathSuffix {
+	known := e.suffixes[directory]
+	suffixes := slices.DeleteFunc(slices.Clone(known), func(found pathSuffix) bool { return found.endNs < timeNs })
 	for _, path := range e.Receipt.RawPaths {
-		if suffix, isBelow := strings.CutPrefix(string(path), strings.TrimSuffix(directoryPath, "/")+"/"); isBelow {
-			suffixes = append(suffixes, suffix)
+		suffix, isBelow := strings.CutPrefix(string(path), strings.TrimSuffix(directoryPath, "/")+"/")
+		if isBelow && !slices.ContainsFunc(known, func(found pathSuffix) bool { return found.path == string(path) }) {
+			suffixes = append(suffixes, pathSuffix{path: string(path), suffix: suffix})
 		}
 	}
-	slices.Sort(suffixes)
-	return slices.Compact(suffixes)
+	return suffixes
 }
 
 // addVersionsOfTrees adds the hashes of the files that the trees have at the erased paths.
 func (e *Erasure) addVersionsOfTrees(ctx context.Context, set *treeSet) {
 	for _, current := range set.trees {
-		for _, suffix := range e.listSuffixes(current.series, current.path) {
+		for _, suffix := range e.listSuffixes(current.series, current.path, current.timeNs) {
 			if err := e.addVersion(ctx, current, suffix); err != nil {
 				current.holder.Reason = fmt.Sprintf("it cannot be read: %v", err)
 			}
@@ -113,9 +117,9 @@ func (e *Erasure) addVersionsOfTrees(ctx context.Context, set *treeSet) {
 	}
 }
 
-func (e *Erasure) addVersion(ctx context.Context, current *tree, suffix string) (err error) {
+func (e *Erasure) addVersion(ctx context.Context, current *tree, suffix pathSuffix) (err error) {
 	entry := current.root
-	for name := range strings.SplitSeq(suffix, "/") {
+	for name := range strings.SplitSeq(suffix.suffix, "/") {
 		if !entry.IsDirectory() {
 			return nil
 		}
@@ -127,6 +131,7 @@ func (e *Erasure) addVersion(ctx context.Context, current *tree, suffix string) 
 		return nil
 	}
 	current.holder.Reason = reasonPath
+	e.recordMatch(suffix.path)
 	for extent, err := range snapshottree.Extents.ReadItems(ctx, current.readNode, entry, nil) {
 		if err != nil {
 			return err
@@ -159,7 +164,7 @@ func (e *Erasure) addTreeHolders(ctx context.Context, set *treeSet, hasBlocks ma
 		}
 	}
 	for _, series := range set.series {
-		isAffected := hasBlocks[series.Directory] || len(e.listSuffixes(series.Directory, string(series.Path))) > 0
+		isAffected := hasBlocks[series.Directory] || len(e.listSuffixes(series.Directory, string(series.Path), 0)) > 0
 		if hasBlocks[series.Directory] && !slices.ContainsFunc(set.trees, func(current *tree) bool {
 			return current.target == nil && current.series == series.Directory && current.holder.Reason != ""
 		}) {
