@@ -104,7 +104,7 @@ func (s localSave) writeAndRename(ctx context.Context, contents io.Reader) (int6
 		s.setRecord(checksumXattr, fmt.Appendf(nil, "%x", checksum.Sum32()))
 	}
 	restricted := filecopy.RestrictToAnyGroup(s.Permissions) & permissions
-	if err := cmp.Or(s.temporary.Chmod(restricted), s.temporary.Close(),
+	if err := cmp.Or(s.temporary.Chmod(restricted), s.temporary.Sync(), s.temporary.Close(),
 		keepGroup(ctx, v, s.temporaryPath, permissions&^restricted, s.GID),
 		v.Chtimes(ctx, s.temporaryPath, time.Time{}, s.ModificationTime),
 	); err != nil {
