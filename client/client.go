@@ -126,6 +126,9 @@ func getProcessUser() (User, error) {
 	return user, nil
 }
 
+// GetTime returns the cluster time, which does not depend on this machine's clock.
+func (c *Client) GetTime() time.Time { return c.tree.Core.Clock.GetTime() }
+
 // WithUser returns a client that shares c's session and acts as user. As with
 // NFS, the holder of a machine's credentials is trusted to name its users.
 func (c *Client) WithUser(user User) *Client {

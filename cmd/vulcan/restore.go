@@ -25,7 +25,6 @@ func init() {
 
 func newRestoreCommand(global *globalOptions) *cobra.Command {
 	var options client.RestoreOptions
-	var maxAge time.Duration
 	command := &cobra.Command{
 		Use:   "restore PATH",
 		Short: "Bring back an earlier state of a file or tree",
@@ -42,8 +41,8 @@ removed, they are listed, each with the time for --at, and the exit code is 3.` 
   vulcan restore /runs/42 --at 2h --merge --dry-run`,
 		Args: cobra.MatchAll(cobra.ExactArgs(1), checkRestoreFlags),
 		RunE: global.withFileService(func(ctx context.Context, cluster fileService, arguments []string) error {
-			if maxAge != 0 {
-				options.Since = time.Now().Add(-maxAge)
+			if options.SinceAge != 0 { // A mount of release 0.6.0 reads only the instants.
+				options.Since = time.Now().Add(-options.SinceAge)
 			}
 			return runRestore(ctx, global, cluster, arguments[0], options)
 		}),
@@ -51,13 +50,14 @@ removed, they are listed, each with the time for --at, and the exit code is 3.` 
 	flags := command.Flags()
 	flags.StringVar(&options.Revision, "revision", "", "the `id` of a revision that \"vulcan history\" lists")
 	flags.Func("at", "restore the state at this `time`: "+instantFormats, func(text string) (err error) {
-		options.At, err = parseInstant(text)
+		options.At, options.AtAge, err = parseInstant(text)
 		return err
 	})
 	flags.StringVar(&options.Destination, "to", "", "restore to this `path` instead")
 	flags.BoolVar(&options.Merge, "merge", false, "add the missing names to a directory that exists")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "list what would be restored, and change nothing")
-	flags.DurationVar(&maxAge, "deleted-within", 0, "like --merge, for only the entries deleted within this `duration`")
+	flags.DurationVar(&options.SinceAge, "deleted-within", 0,
+		"like --merge, for only the entries deleted within this `duration`")
 	command.MarkFlagsMutuallyExclusive("at", "revision")
 	command.MarkFlagsMutuallyExclusive("at", "deleted-within")
 	return command
@@ -75,16 +75,17 @@ func checkRestoreFlags(command *cobra.Command, _ []string) error {
 
 const instantFormats = `RFC 3339, local "YYYY-MM-DD HH:MM:SS", or an age such as 90m`
 
-func parseInstant(text string) (time.Time, error) {
+// parseInstant also returns the age, if text is one.
+func parseInstant(text string) (time.Time, time.Duration, error) {
 	if age, err := config.ParseDuration(strings.TrimPrefix(text, "-")); err == nil {
-		return time.Now().Add(-age), nil
+		return time.Now().Add(-age), max(age, time.Nanosecond), nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04"} {
 		if instant, err := time.ParseInLocation(layout, text, time.Local); err == nil && !instant.IsZero() {
-			return instant, nil
+			return instant, 0, nil
 		}
 	}
-	return time.Time{}, errors.New("expected " + instantFormats)
+	return time.Time{}, 0, errors.New("expected " + instantFormats)
 }
 
 // restoreReport is the output of the command.

@@ -15,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/testing/clockoffset"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -28,7 +29,15 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	executable = filepath.Join(directory, "vulcan-s3")
-	if output, err := exec.Command("go", "build", "-o", executable, "../cmd/vulcan-s3").CombinedOutput(); err != nil {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		panic(err)
+	}
+	overlayFlag, err := clockoffset.WriteOverlay(directory)
+	if err != nil {
+		panic(err)
+	}
+	build := exec.Command("go", "build", overlayFlag, "-o", executable, "../cmd/vulcan-s3")
+	if output, err := build.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build %s: %v\n%s", executable, err, output))
 	}
 	os.Setenv("PATH", directory+":"+os.Getenv("PATH"))

@@ -55,8 +55,8 @@ func FollowSources(ctx context.Context, client *controlclient.Client) {
 			}
 			continue
 		}
-		addresses := listSources(current.Record())
-		correctClock(client.Endpoint().Clock, readSources(ctx, client.Endpoint().Pool, addresses), len(addresses))
+		samples := readSources(ctx, client.Endpoint().Pool, listSources(current.Record()))
+		correctClock(client.Endpoint().Clock, samples, countSources(current.Record()))
 		delay := delays.Next()
 		if !client.Endpoint().Clock.IsSynchronized() {
 			// A new shard leader is waiting for the cluster time.
@@ -70,7 +70,16 @@ func FollowSources(ctx context.Context, client *controlclient.Client) {
 // listSources returns the addresses of the time sources: the metadata nodes, then
 // the storage nodes that are up, one per host. Each loopback address counts as a
 // host, since a cluster on one machine has no other.
-func listSources(clusterMap *controlpb.ClusterMap) (addresses []string) {
+func listSources(clusterMap *controlpb.ClusterMap) []string {
+	return selectSources(clusterMap, func(node *controlpb.StorageNode) bool { return !node.Down })
+}
+
+// countSources includes the storage nodes that are down but expected to return.
+func countSources(clusterMap *controlpb.ClusterMap) int {
+	return len(selectSources(clusterMap, func(node *controlpb.StorageNode) bool { return !node.Down || !node.Out }))
+}
+
+func selectSources(clusterMap *controlpb.ClusterMap, isSource func(*controlpb.StorageNode) bool) (addresses []string) {
 	var hosts []string
 	addSource := func(address string) {
 		host, _, _ := net.SplitHostPort(address)
@@ -84,7 +93,7 @@ func listSources(clusterMap *controlpb.ClusterMap) (addresses []string) {
 		}
 	}
 	for _, node := range clusterMap.GetStorageNodes() {
-		if node.State != controlpb.NodeState_NODE_STATE_REMOVED && !node.Down {
+		if node.State != controlpb.NodeState_NODE_STATE_REMOVED && isSource(node) {
 			addSource(node.Address)
 		}
 	}
@@ -115,7 +124,8 @@ func readSources(ctx context.Context, pool *rpc.Pool, addresses []string) []samp
 	return slices.DeleteFunc(samples, func(s sample) bool { return s.reading == nil })
 }
 
-// correctClock applies the samples of one round, in which sourceCount sources were asked.
+// correctClock applies the samples of one round. Of sourceCount sources, those without a sample count as
+// having the cluster time, so that failures cannot make a minority of wrong clocks the majority.
 func correctClock(clock *hlc.Clock, samples []sample, sourceCount int) {
 	local := copyClock(clock)
 	var wallCorrections, clusterCorrections []time.Duration
@@ -124,6 +134,15 @@ func correctClock(clock *hlc.Clock, samples []sample, sourceCount int) {
 			s.computeCorrection(local.GetPhysicalAt, s.reading.WallTimeNanoseconds))
 		if clusterNs := s.reading.ClusterTimeNanoseconds; clusterNs != 0 {
 			clusterCorrections = append(clusterCorrections, s.computeCorrection(local.GetPhysicalAt, clusterNs))
+		}
+	}
+	if clock.IsSynchronized() || len(clusterCorrections) > 0 {
+		var unchanged time.Duration
+		if !clock.IsSynchronized() {
+			unchanged = clusterCorrections[0]
+		}
+		for len(wallCorrections) < sourceCount {
+			wallCorrections = append(wallCorrections, unchanged)
 		}
 	}
 	correction, isConfirmed := chooseCorrection(wallCorrections)

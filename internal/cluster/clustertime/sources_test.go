@@ -39,9 +39,25 @@ func TestOnlyAMajorityOfSourcesMovesTheClock(t *testing.T) {
 		{[]time.Duration{-day, -day}, -day},
 	} {
 		clock := copyClock(new(hlc.Clock))
-		correctClock(clock, makeSamples(testCase.wallOffsets...), maxSourceCount)
+		correctClock(clock, makeSamples(testCase.wallOffsets...), max(len(testCase.wallOffsets), 3))
 		require.WithinDuration(t, time.Now().Add(testCase.expected), clock.GetTime(), time.Minute, "%v", testCase)
 	}
+}
+
+func TestFailedSourcesGiveWrongClocksNoMajority(t *testing.T) {
+	for _, clock := range []*hlc.Clock{copyClock(new(hlc.Clock)), new(hlc.Clock)} {
+		samples := makeSamples(day, day, day, 0, 0)
+		samples[3].reading.ClusterTimeNanoseconds = samples[3].reading.WallTimeNanoseconds
+		correctClock(clock, samples, maxSourceCount)
+		require.True(t, clock.IsSynchronized())
+		require.WithinDuration(t, time.Now(), clock.GetTime(), time.Minute)
+		correctClock(clock, makeSamples(day, day, day, day), maxSourceCount)
+		require.WithinDuration(t, time.Now().Add(day), clock.GetTime(), time.Minute)
+	}
+	clusterMap := &controlpb.ClusterMap{StorageNodes: []*controlpb.StorageNode{
+		{Address: "up:1"}, {Address: "down:1", Down: true}, {Address: "out:1", Down: true, Out: true},
+	}}
+	require.Equal(t, 2, countSources(clusterMap))
 }
 
 func TestStartingNodeNeedsConfirmation(t *testing.T) {

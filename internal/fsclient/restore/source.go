@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clone"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/history"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
@@ -36,6 +37,8 @@ type Options struct {
 	Merge bool
 	// Since leaves out the entries of a tree that were deleted before it. It implies Merge.
 	Since time.Time
+	// AtAge and SinceAge, unless 0, replace At and Since with the instant that long before the cluster time.
+	AtAge, SinceAge time.Duration
 	// DryRun changes nothing, and reports what would be restored.
 	DryRun bool
 	// ReportPath, if not nil, receives the destination of each file and directory, one call at a time.
@@ -56,6 +59,13 @@ func (e *Error) Unwrap() []error { return e.Failures }
 
 // Restore implements the method of that name in package client.
 func Restore(ctx context.Context, c *treeclient.Client, path string, options Options) (clone.CopyResult, error) {
+	now := c.Core.Clock.GetTime()
+	if options.AtAge != 0 {
+		options.At = now.Add(-options.AtAge)
+	}
+	if options.SinceAge != 0 {
+		options.Since = now.Add(-options.SinceAge)
+	}
 	restore := &treeRestore{Copier: clone.NewCopier(c), checker: history.NewAccessChecker(c), options: options}
 	source, err := restore.chooseSource(ctx, path)
 	if err != nil {
@@ -151,10 +161,10 @@ func (t *treeRestore) resolveChosenInstant(ctx context.Context, path string) (tr
 		return treeclient.Node{}, syscall.ENOENT
 	case t.options.Revision != "" || !t.options.Since.IsZero():
 		return treeclient.Node{}, errors.New("the option At excludes Revision and Since")
-	case at.After(time.Now()) || at.Before(time.Unix(0, 0)):
+	case at.After(t.Client.Core.Clock.GetTime().Add(clustertime.Tolerance)) || at.Before(time.Unix(0, 0)):
 		return treeclient.Node{}, fmt.Errorf("the time %s is not between 1970 and now", at.Format(time.RFC3339Nano))
 	}
-	// This machine's wall clock may be ahead, and the state at a future instant is not final.
+	// The caller's clock may be slightly ahead, and the state at a future instant is not final.
 	t.instant = namespacepb.Instant{TimeNs: min(t.options.At.UnixNano(), t.Client.Core.Clock.Now())}
 	source, entry, err := t.checker.ResolvePastPath(ctx, path, t.instant)
 	if t.sourceEntry = entry; err != nil || !source.State.IsDirectory() {

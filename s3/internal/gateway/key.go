@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"path"
 	"strings"
@@ -42,6 +43,11 @@ func isHiddenName(name string) bool {
 }
 
 func (k objectKey) isDirectory() bool { return strings.HasSuffix(string(k), "/") }
+
+func (k objectKey) getHash() string {
+	digest := sha256.Sum256([]byte(k))
+	return fmt.Sprintf("%x", digest[:16])
+}
 
 func (k objectKey) getPath() string { return strings.TrimSuffix(string(k), "/") }
 

@@ -24,10 +24,14 @@ func (f *fileBackend) openUpload(request context.Context, name, key *string, id 
 		return nil, err
 	}
 	u, err := b.openUpload(id)
-	if err == nil && u.description.Key != parsed {
-		err = s3err.GetNoSuchUploadErr(id)
+	if err != nil {
+		return nil, err
 	}
-	return u, err
+	if u.description.Key != parsed && u.description.KeyHash != parsed.getHash() {
+		return nil, s3err.GetNoSuchUploadErr(id)
+	}
+	u.description.Key = parsed
+	return u, nil
 }
 
 func (f *fileBackend) CreateMultipartUpload(

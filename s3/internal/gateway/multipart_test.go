@@ -280,3 +280,16 @@ func TestPartWhoseTemporaryFileIsRemovedCanBeRepeated(t *testing.T) {
 	})
 	require.Equal(t, errTemporaryFileRemoved, err)
 }
+
+func TestEndedUploadKeepsNoKey(t *testing.T) {
+	f := newFixture(t)
+	completed, aborted := f.startUpload("patient-17", "data"), f.startUpload("patient-18", "data")
+	f.requireSuccess(f.completeUpload(completed), f.abortUpload(aborted), f.deleteObject("patient-17"))
+	for _, path := range f.listPaths() {
+		stored, _ := f.files.GetXattr(t.Context(), path, recordXattr) // Directories have none.
+		require.NotContains(t, path+string(stored), "patient")
+	}
+	require.NoError(t, f.completeUpload(completed))
+	completed.key = aborted.key
+	f.requireCode("NoSuchUpload", f.completeUpload(completed))
+}

@@ -26,8 +26,9 @@ type record struct {
 	ETag     string   `json:"etag,omitempty"`
 	Checksum checksum `json:"checksum,omitzero"`
 	Headers  headers  `json:"headers,omitzero"`
-	// Key is set for an upload.
-	Key objectKey `json:"key,omitempty"`
+	// Key is set for an upload. KeyHash replaces it once that has ended, so that an erasure leaves no name.
+	Key     objectKey `json:"key,omitempty"`
+	KeyHash string    `json:"key_hash,omitempty"`
 	// ObjectName is set for the claim of a completion.
 	ObjectName string `json:"object_name,omitempty"`
 	// Restriction is set for a part that was copied.

@@ -103,7 +103,7 @@ func (s *Server) Serve(ctx context.Context, reportAddress func(net.Addr)) error 
 
 func (s *Server) expireUploadsPeriodically(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = ctxtime.Sleep(ctx, expiryInterval) {
-		if err := s.backend.expireUploads(time.Now()); err != nil && ctx.Err() == nil {
+		if err := s.backend.expireUploads(s.backend.cluster.GetTime()); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot check for expired uploads", "error", err)
 		}
 	}

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"path"
@@ -41,6 +43,13 @@ type upload struct {
 	description   record
 }
 
+// newUploadID returns a UUID of version 7, whose first 48 bits are the milliseconds of created.
+func newUploadID(created time.Time) string {
+	id := uuid.Must(uuid.NewV7())
+	copy(id[:6], binary.BigEndian.AppendUint64(nil, uint64(created.UnixMilli()))[2:])
+	return id.String()
+}
+
 // parseUploadID returns when an upload was created. Its id is a UUID of version 7.
 func parseUploadID(id string) (time.Time, error) {
 	parsed, err := uuid.Parse(id)
@@ -62,7 +71,7 @@ func (b *bucket) createUpload(description record) (*upload, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := uuid.Must(uuid.NewV7()).String()
+	id := newUploadID(b.files.GetTime())
 	u := &upload{bucket: b, id: id, directory: b.getUserDirectory(".") + "/" + id, description: description}
 	directory := b.getUserDirectory(top) + "/" + id
 	if top != "." {
@@ -255,5 +264,26 @@ func (u *upload) removeParts() (err error) {
 			break
 		}
 	}
-	return err
+	return cmp.Or(err, u.removeKey())
+}
+
+// removeKey leaves the description without the key and the headers. Without the hash of its block list, the record
+// is shorter than before, and needs no quota.
+func (u *upload) removeKey() error {
+	description, err := u.openFile(u.getPath(descriptionName))
+	if err != nil {
+		return ignoreAbsence(err)
+	}
+	defer description.Discard()
+	if description.Key == "" {
+		return nil
+	}
+	encoded, err := json.Marshal(record{
+		Inode: description.Inode, Version: description.Version, KeyHash: description.Key.getHash(),
+		Checksum: description.Checksum,
+	})
+	if err == nil {
+		err = description.SetXattr(recordXattr, encoded)
+	}
+	return ignoreAbsence(err)
 }
