@@ -76,6 +76,9 @@ func (c SealCalls) ListOpenWriters(ctx context.Context) (map[uint64]string, erro
 	return writers, nil
 }
 
+// GetEpoch returns the session's latest epoch.
+func (c SealCalls) GetEpoch() ids.Epoch { return c.Client.Session.GetEpoch() }
+
 // PinEpoch pins the session's latest epoch.
 func (c SealCalls) PinEpoch() (_ ids.Epoch, release func()) {
 	pin := c.Client.Session.Pin()
@@ -85,6 +88,11 @@ func (c SealCalls) PinEpoch() (_ ids.Epoch, release func()) {
 // PutBlock stores three copies.
 func (c SealCalls) PutBlock(ctx context.Context, hash block.Hash, data []byte, epoch ids.Epoch) error {
 	return c.Client.Blocks.Put(ctx, hash, data, epoch)
+}
+
+// StampBlock raises the stamp of a stored block.
+func (c SealCalls) StampBlock(ctx context.Context, hash block.Hash, length int, epoch ids.Epoch) error {
+	return c.Client.Blocks.Stamp(ctx, hash, length, epoch)
 }
 
 // GetSealManifest makes the call of that name.

@@ -34,7 +34,7 @@ func (s *Store) RetryDuringOutage(ctx context.Context, call func() error) error 
 }
 
 // retryUnderNewPins is retryDuringOutage that pins the latest epoch for each attempt, and returns the pin of the
-// successful one. One pin for a whole outage would hold the horizon back until that ends the session.
+// successful one. One pin for a whole outage would stop garbage collection for as long.
 func (s *Store) retryUnderNewPins(ctx context.Context, call func(ids.Epoch) error) (epochPin, error) {
 	return retryDuringOutage(ctx, s, func() (epochPin, error) {
 		pin := s.session.pinLatestEpoch()
@@ -44,6 +44,21 @@ func (s *Store) retryUnderNewPins(ctx context.Context, call func(ids.Epoch) erro
 		}
 		return pin, nil
 	})
+}
+
+// commitPin covers the new version of a save, and any draft, from their creation.
+type commitPin struct {
+	epochPin
+	coversDraft bool
+}
+
+// restampBlocks is Store.stampBlocks, which can wait out an outage. Unless a draft needs it, p is released meanwhile.
+func (p *commitPin) restampBlocks(ctx context.Context, s *Store, sources []*blockSource) (epochPin, error) {
+	if !p.coversDraft {
+		p.Release()
+		defer func() { p.epochPin = s.session.pinLatestEpoch() }()
+	}
+	return s.stampBlocks(ctx, sources, false)
 }
 
 // putBlock is Blocks.Put, repeated during an outage, and while the cluster may still free space for data.

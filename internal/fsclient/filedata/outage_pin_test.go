@@ -65,3 +65,27 @@ func TestWaitForStorageNodesDoesNotStopTheHorizon(t *testing.T) {
 		})
 	}
 }
+
+func TestStampsAfterAFencedCommitDoNotStopTheHorizon(t *testing.T) {
+	store := newTestStore(t, newFakeCluster(), 1)
+	blocks := &unavailableBlocks{fakeCluster: store.cluster}
+	store.options.Blocks = blocks
+	store.cluster.waitsForOutage.Store(true)
+	blocks.isAvailable.Store(true)
+	writer := store.openUploadedWriter([]byte("data"))
+	blocks.isAvailable.Store(false)
+	defer blocks.isAvailable.Store(true)
+	store.cluster.expireSession()
+	require.True(t, store.cluster.advanceFence())
+	result := make(chan error, 1)
+	go func() {
+		_, err := writer.Save(t.Context(), SaveOptions{})
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return blocks.failureCount.Load() > 0 }, waitTimeout, pollPeriod)
+	require.Eventually(t, store.cluster.advanceFence, waitTimeout, pollPeriod)
+	blocks.isAvailable.Store(true)
+	require.NoError(t, <-result)
+	store.passHorizon()
+	store.requireSaved(testInode, []byte("data"))
+}

@@ -268,7 +268,7 @@ func (p *protection) recordHold(ctx context.Context) error {
 		p.mu.isInodeLost, p.mu.isLost = p.mu.isLost, true
 	}
 	if pin != nil && errors.Is(err, syscall.EACCES) {
-		// The file has left the client's scope. Its pin would stop garbage collection until that ends the session.
+		// The file has left the client's scope. Its pin would stop garbage collection until it is closed.
 		pin.Release()
 		return err
 	}

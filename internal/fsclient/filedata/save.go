@@ -98,14 +98,14 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 		return nil, err
 	}
 
-	// The pin covers the new version and any draft from their creation.
-	pin := w.store.session.pinLatestEpoch()
 	plan := w.planCommit(options)
+	plan.pin.epochPin = w.store.session.pinLatestEpoch()
 	if w.store.options.WaitsForOutage() {
 		// An abandoned commit has an unknown outcome, which would fail the writer.
 		ctx = context.WithoutCancel(ctx)
 	}
 	state, err := w.commitOrMerge(ctx, plan)
+	pin := plan.pin.epochPin
 	if errors.Is(err, errRedundantChanges) {
 		pin.Release()
 		return nil, nil
@@ -116,7 +116,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	}
 	var successor *openVersion
 	if err == nil {
-		// A hold can now replace the pin, which would end the session during a long wait for copies.
+		// A hold can now replace the pin, which would stop garbage collection during a long wait for copies.
 		successor = plan.base.openSuccessor(NewVersion(state, pin.GetEpoch()), pin)
 		if err = plan.confirmCommittedBlocks(ctx, check); err != nil {
 			successor.release()
@@ -175,6 +175,7 @@ func (w *Writer) waitForUploads(ctx context.Context) error {
 // commitPlan is a flushed working copy in the form that commits need.
 type commitPlan struct {
 	reservationID uint64
+	pin           *commitPin
 	// isHistoryOnly is set by SaveToHistory.
 	isHistoryOnly bool
 
@@ -213,6 +214,7 @@ func (w *Writer) planCommit(options SaveOptions) *commitPlan {
 	size := w.content.size - options.UnsavedTailBytes
 	return &commitPlan{
 		reservationID: w.reservation.id,
+		pin:           new(commitPin),
 		base:          w.content.base,
 		parent:        w.version,
 		options:       options,
@@ -257,6 +259,7 @@ func (p *commitPlan) recordResponse(commit *namespacepb.Commit, response *namesp
 	if response.DiscardsSave && !commit.Draft {
 		p.discardedID = response.PreviousVersion
 	}
+	p.pin.coversDraft = p.pin.coversDraft || commit.Draft
 	p.draftSize = response.State.GetVersion().GetSize()
 }
 
@@ -401,7 +404,7 @@ func (p *commitPlan) sendCommit(
 		if !fserr.Is(err, fserr.Fenced) || restampCount == maxRestampCount {
 			return response.GetState(), describeLostVersion(err, p.parent)
 		}
-		pin, err := store.stampBlocks(ctx, listSources(extents), false)
+		pin, err := p.pin.restampBlocks(ctx, store, listSources(extents))
 		if err != nil {
 			return nil, err
 		}

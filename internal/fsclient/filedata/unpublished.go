@@ -33,7 +33,8 @@ func (w *Writer) SaveToHistory(ctx context.Context) (isAdded bool, _ error) {
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return false, err
 	}
-	defer w.store.session.pinLatestEpoch().Release() // It covers any intermediate draft.
+	plan.pin.epochPin = w.store.session.pinLatestEpoch()
+	defer func() { plan.pin.Release() }()
 	plan.isHistoryOnly = true
 	_, err = plan.commitReplacement(ctx)
 	if errors.Is(err, syscall.ESTALE) && plan.keepSize > 0 {

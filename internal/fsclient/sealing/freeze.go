@@ -6,8 +6,8 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/sealedtree"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -26,14 +26,13 @@ type sealAttempt struct {
 }
 
 func (s *sealAttempt) freezeAndPublish(ctx context.Context, root *namespacepb.InodeState) (Result, error) {
-	epoch, release := s.Cluster.PinEpoch()
-	defer release()
+	blocks := &manifestBlocks{cluster: s.Cluster}
+	defer blocks.releaseBlocks()
 	i := s.newInspection(root, nil)
-	writer := &sealedtree.ManifestWriter{PutBlock: func(ctx context.Context, hash block.Hash, data []byte) error {
-		return s.Cluster.PutBlock(ctx, hash, data, epoch)
-	}}
+	writer := &sealedtree.ManifestWriter{PutBlock: blocks.putBlock}
 	entry, err := s.walkTree(ctx, s.path, root, &walk{
 		enter: func(ctx context.Context, path string, state *namespacepb.InodeState) (*namespacepb.InodeState, error) {
+			blocks.advanceOldPin(ctx)
 			state, err := s.freezeInode(ctx, path, state.Attributes.Inode)
 			if err != nil {
 				return nil, err
@@ -66,12 +65,17 @@ func (s *sealAttempt) freezeAndPublish(ctx context.Context, root *namespacepb.In
 		}
 	}
 	publication := &namespacepb.ChangeSeal{
-		Inode: s.mark.Root, Action: namespacepb.ChangeSeal_ACTION_PUBLISH, Mark: s.mark, Epoch: uint64(epoch),
+		Inode: s.mark.Root, Action: namespacepb.ChangeSeal_ACTION_PUBLISH, Mark: s.mark,
 	}
 	if publication.Manifest, err = writer.Finish(ctx, entry); err != nil {
 		return Result{}, err
 	}
-	if _, err = s.Cluster.ChangeSeal(ctx, s.Caller, publication); errors.Is(err, syscall.ESTALE) {
+	err = blocks.publishBlocks(ctx, func(stamp ids.Epoch) error {
+		publication.Epoch = uint64(stamp)
+		_, err := s.Cluster.ChangeSeal(ctx, s.Caller, publication)
+		return err
+	})
+	if errors.Is(err, syscall.ESTALE) {
 		err = refuse(syscall.EBUSY, "another command has ended this seal")
 	}
 	return i.result, err

@@ -32,8 +32,10 @@ type Cluster interface {
 	ReadExtents(context.Context, *namespacepb.ReadExtentsRequest) (*namespacepb.ReadExtentsResponse, error)
 	ChangeSeal(context.Context, *namespacepb.Caller, *namespacepb.ChangeSeal) (*namespacepb.InodeState, error)
 	ListOpenWriters(ctx context.Context) (clientNames map[uint64]string, _ error)
+	GetEpoch() ids.Epoch
 	PinEpoch() (_ ids.Epoch, release func())
 	PutBlock(ctx context.Context, hash block.Hash, data []byte, epoch ids.Epoch) error
+	StampBlock(ctx context.Context, hash block.Hash, length int, epoch ids.Epoch) error
 }
 
 // Sealer runs the commands as one user.

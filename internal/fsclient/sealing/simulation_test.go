@@ -100,6 +100,10 @@ func (c *simulatedClient) ListOpenWriters(context.Context) (map[uint64]string, e
 	return nil, nil
 }
 
+func (c *simulatedClient) GetEpoch() ids.Epoch { return ids.FirstEpoch }
+
+func (c *simulatedClient) StampBlock(context.Context, block.Hash, int, ids.Epoch) error { return nil }
+
 func (c *simulatedClient) PinEpoch() (ids.Epoch, func()) { return ids.FirstEpoch, func() {} }
 
 func (c *simulatedClient) PutBlock(_ context.Context, hash block.Hash, data []byte, _ ids.Epoch) error {

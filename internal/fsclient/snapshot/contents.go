@@ -5,10 +5,17 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
+)
+
+const (
+	// maxPinAge is the number of epochs after which a restore starts no more transfers under one pin.
+	maxPinAge           = 4
+	maxFencedRetryCount = 3
 )
 
 // Source is where a restore finds a tree's blocks.
@@ -26,57 +33,89 @@ func (s *Store) GetSource() Source {
 	return Source{ReadNode: s.ReadNode, StoreBlock: s.core.Blocks.Stamp}
 }
 
-// RestoreContents gives the new, empty file destination the bytes of file. It commits one version per
-// page of extents, so destination must not have its final name yet.
+// RestoreContents gives the new, empty file destination the bytes of file. It commits a version for each page of
+// extents, and more if their blocks arrive slowly, so destination must not have its final name yet.
 func (s *Store) RestoreContents(
 	ctx context.Context, source Source, pool *forkjoin.Pool, file *snapshotpb.Entry, destination ids.Inode,
 ) error {
-	commit := &namespacepb.Commit{Inode: uint64(destination)}
+	w := &contentsWriter{store: s, source: source, pool: pool, inode: destination}
 	for extent, err := range snapshottree.Extents.ReadItems(ctx, source.ReadNode, file, nil) {
 		if err != nil {
 			return err
 		}
-		if len(commit.Extents) == namespacepb.MaxPageExtents {
-			commit.Size = extent.Offset
-			version, err := s.commitExtents(ctx, source, pool, commit)
-			if err != nil {
+		if len(w.pending) == namespacepb.MaxPageExtents {
+			if err := w.commitPending(ctx, extent.Offset); err != nil {
 				return err
 			}
-			commit = &namespacepb.Commit{Inode: uint64(destination), BaseVersion: version}
 		}
-		commit.Extents = append(commit.Extents, extent.CloneVT())
+		w.pending = append(w.pending, extent.CloneVT())
 	}
-	if commit.Size = file.Size; commit.Size == 0 {
-		return nil
-	}
-	_, err := s.commitExtents(ctx, source, pool, commit)
-	return err
+	return w.commitPending(ctx, file.Size)
 }
 
-func (s *Store) commitExtents(
-	ctx context.Context, source Source, pool *forkjoin.Pool, commit *namespacepb.Commit,
-) (version uint64, _ error) {
-	pin := s.core.Session.Pin()
+// contentsWriter extends a file, whose newest version has the number version and size bytes.
+type contentsWriter struct {
+	store  *Store
+	source Source
+	pool   *forkjoin.Pool
+	inode  ids.Inode
+
+	version, size uint64
+	// pending has the next extents, in order.
+	pending []*namespacepb.Extent
+}
+
+// commitPending extends the file to size. If the fence has passed a pin, as after a session's expiry, it stores the
+// blocks under that pin again (G5).
+func (w *contentsWriter) commitPending(ctx context.Context, size uint64) error {
+	for fencedCount := 0; w.size < size; {
+		switch err := w.commitPrefix(ctx, size); {
+		case err == nil:
+			fencedCount = 0
+		case fserr.Is(err, fserr.Fenced) && fencedCount < maxFencedRetryCount:
+			fencedCount++
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// commitPrefix stores the blocks of pending extents until its pin has maxPinAge, and commits those extents.
+func (w *contentsWriter) commitPrefix(ctx context.Context, size uint64) error {
+	session := w.store.core.Session
+	pin := session.Pin()
 	defer pin.Release()
-	err := pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+	commit := &namespacepb.Commit{Inode: uint64(w.inode), BaseVersion: w.version, Size: size, Extents: w.pending}
+	err := w.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		isStored := make(map[block.Hash]bool)
-		for _, extent := range commit.Extents {
+		for index, extent := range w.pending {
+			if index > 0 && session.GetEpoch() > pin.GetEpoch()+maxPinAge {
+				commit.Size, commit.Extents = extent.Offset, w.pending[:index]
+				break
+			}
 			hash, err := block.HashFromBytes(extent.Hash)
 			if err != nil {
 				return err
 			}
 			if extent.Stamp = uint64(pin.GetEpoch()); !isStored[hash] {
 				isStored[hash] = true
-				group.Go(func() error { return source.StoreBlock(ctx, hash, int(extent.BlockLength), pin.GetEpoch()) })
+				group.Go(func() error {
+					return w.source.StoreBlock(ctx, hash, int(extent.BlockLength), pin.GetEpoch())
+				})
 			}
 		}
 		return nil
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
-	response, err := s.core.Meta.Mutate(ctx, &namespacepb.MutateRequest{
+	response, err := w.store.core.Meta.Mutate(ctx, &namespacepb.MutateRequest{
 		Operation: &namespacepb.MutateRequest_Commit{Commit: commit},
 	})
-	return response.GetState().GetVersion().GetNumber(), err
+	if err == nil {
+		w.version, w.size = response.GetState().GetVersion().GetNumber(), commit.Size
+		w.pending = w.pending[len(commit.Extents):]
+	}
+	return err
 }

@@ -27,6 +27,16 @@ func (l *leader) checkReclaimBacklog(problems *problem.List) {
 		"their deleted files free space late; check the load of the metadata nodes if this persists")
 }
 
+func (l *leader) checkHorizonLags(problems *problem.List) {
+	var clients []string
+	for _, lag := range l.sessions.ListLags(l.state.listLiveSessions(), l.getElapsed()) {
+		name, _ := l.state.getLiveSessionName(lag.Session)
+		clients = append(clients, fmt.Sprintf("%.64q (for %s)", name, lag.Duration.Round(time.Second)))
+	}
+	problem.ReportNames(problems.AddWarning, "clients delay garbage collection", clients,
+		"deleted files free no space until their snapshots or slow uploads finish; end that work if space is low")
+}
+
 func (l *leader) measureReclaimBacklog() prometheus.Metric {
 	var longest time.Duration
 	for _, start := range l.shards.GetBacklogStarts() {

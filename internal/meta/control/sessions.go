@@ -128,8 +128,9 @@ func (l *leader) endSessions(ctx context.Context, sessions []uint64) error {
 }
 
 func (l *leader) expireSessions() error {
-	expired := l.sessions.FindExpired(l.state.listLiveSessions(), l.GetEpoch(), l.getElapsed(),
-		l.policy.SessionTimeout, l.getHealth().IsStorageUnreachable())
+	live, now := l.state.listLiveSessions(), l.getElapsed()
+	l.sessions.UpdateLags(live, l.GetEpoch(), now)
+	expired := l.sessions.FindExpired(live, now, l.policy.SessionTimeout, l.getHealth().IsStorageUnreachable())
 	if len(expired) == 0 {
 		return nil
 	}

@@ -56,6 +56,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 	problems.CheckDrains(slices.Concat(status.MetadataNodes, status.StorageNodes))
 	l.checkHistory(&problems, current)
 	l.checkReclaimBacklog(&problems)
+	l.checkHorizonLags(&problems)
 	if failure := l.gcFailure.Load(); failure != nil {
 		problems.AddWarning("the last GC cycle failed: "+*failure,
 			"cycles are retried; check the metadata nodes if this persists")

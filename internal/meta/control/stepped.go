@@ -53,7 +53,7 @@ func (l SteppedLeader) RecordRenewal(id ids.SessionID, oldestEpoch ids.Epoch, no
 
 // FindExpiredSessions returns the sessions to end at the leader's time now.
 func (l SteppedLeader) FindExpiredSessions(now, timeout time.Duration) []uint64 {
-	return l.leader.sessions.FindExpired(l.leader.state.listLiveSessions(), l.leader.GetEpoch(), now, timeout, false)
+	return l.leader.sessions.FindExpired(l.leader.state.listLiveSessions(), now, timeout, false)
 }
 
 // ComputeHorizon returns the lowest epoch of any live session (G4).

@@ -7,14 +7,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
-// A session that keeps renewing is expired if it holds the horizon back by more
-// than maxEpochLag epochs for maxLagTime. The time is required too, because
-// manual collections advance the epoch every second.
-const (
-	maxEpochLag = 16
-	maxLagTime  = 10 * time.Minute
-)
-
 // When many sessions are overdue at once, a network outage is likelier than the
 // failure of their machines. Their timeout is then outageTimeoutFactor times as
 // long. Many means all of at least two, or a majority of at least minOutageSessionCount.
@@ -23,10 +15,11 @@ const (
 	minOutageSessionCount = 8
 )
 
-// FindExpired returns the sessions of live that have timed out or lag, ascending.
+// FindExpired returns the sessions of live that have timed out, ascending. A session that renews never expires,
+// however old its pins are.
 // isStorageUnreachable means that the leader receives no storage heartbeat.
 func (t *Tracker) FindExpired(
-	live []ids.SessionID, epoch ids.Epoch, now, timeout time.Duration, isStorageUnreachable bool,
+	live []ids.SessionID, now, timeout time.Duration, isStorageUnreachable bool,
 ) []uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -34,13 +27,8 @@ func (t *Tracker) FindExpired(
 	var expired []uint64
 	for _, id := range live {
 		report := t.getReportLocked(id, now)
-		// A session that does not reach the leader cannot learn the epoch.
-		if report.oldestEpoch+maxEpochLag >= epoch || now-report.renewedAt > timeout {
-			report.currentAt = now
-		}
 		idleTime := now - max(report.renewedAt, report.relayedAt, t.isolatedAt)
-		hasTimedOut := min(idleTime, now-t.outageAt) > timeout || idleTime > outageTimeoutFactor*timeout
-		if hasTimedOut || now-report.currentAt > maxLagTime {
+		if min(idleTime, now-t.outageAt) > timeout || idleTime > outageTimeoutFactor*timeout {
 			expired = append(expired, uint64(id))
 		}
 	}

@@ -42,7 +42,7 @@ func TestG4ExpiryDependsOnWhomTheLeaderReaches(t *testing.T) {
 			for id := range testCase.relayedCount {
 				tracker.RecordRelayedRenewals([]uint64{uint64(id)}, now)
 			}
-			if len(tracker.FindExpired(live, epoch, now, timeout, isIsolated)) > 0 {
+			if len(tracker.FindExpired(live, now, timeout, isIsolated)) > 0 {
 				break
 			}
 			survivalTime = now
@@ -66,19 +66,34 @@ func TestG4UnreportedSessionCountsAsLoggedHorizon(t *testing.T) {
 
 func TestG4TimerStartsWhenLeaderFirstSeesSession(t *testing.T) {
 	tracker, live := NewTracker(), []ids.SessionID{1, 2, 3, 4, 5}
-	require.Empty(t, tracker.FindExpired(live, 1, time.Hour, time.Minute, false))
+	require.Empty(t, tracker.FindExpired(live, time.Hour, time.Minute, false))
 	tracker.RecordRenewal(2, 1, time.Hour+time.Minute)
 	for _, id := range live[2:] { // Without these renewals, the tracker would detect an outage.
 		tracker.RecordRenewal(id, 1, time.Hour+2*time.Minute)
 	}
-	require.Equal(t, []uint64{1}, tracker.FindExpired(live, 1, time.Hour+2*time.Minute, time.Minute, false))
+	require.Equal(t, []uint64{1}, tracker.FindExpired(live, time.Hour+2*time.Minute, time.Minute, false))
 }
 
-func TestG4LaggingSessionExpires(t *testing.T) {
-	tracker, live := NewTracker(), []ids.SessionID{1}
-	for _, now := range []time.Duration{0, maxLagTime} {
+func TestG4LaggingSessionSurvivesUntilItStopsRenewing(t *testing.T) {
+	const timeout, workDuration = time.Minute, 3 * 24 * time.Hour
+	tracker, live := NewTracker(), []ids.SessionID{1, 2}
+	var epoch ids.Epoch
+	for now := time.Duration(0); now <= workDuration; now += timeout / 2 {
+		epoch++
 		tracker.RecordRenewal(1, 1, now)
-		require.Empty(t, tracker.FindExpired(live, 2+maxEpochLag, now, time.Minute, false))
+		tracker.RecordRenewal(2, epoch, now)
+		tracker.UpdateLags(live, epoch, now)
+		require.Empty(t, tracker.FindExpired(live, now, timeout, false), "at %v", now)
+		var expected []Lag
+		if duration := now - maxEpochLag*timeout/2; duration > maxLagTime {
+			expected = []Lag{{Session: 1, Duration: duration}}
+		}
+		require.Equal(t, expected, tracker.ListLags(live, now))
 	}
-	require.Equal(t, []uint64{1}, tracker.FindExpired(live, 2+maxEpochLag, maxLagTime+time.Second, time.Minute, false))
+	horizon, _ := tracker.ComputeHorizon(live, epoch, 1)
+	require.EqualValues(t, 1, horizon)
+
+	end := workDuration + timeout + time.Second
+	tracker.RecordRenewal(2, epoch, end)
+	require.Equal(t, []uint64{1}, tracker.FindExpired(live, end, timeout, false))
 }
