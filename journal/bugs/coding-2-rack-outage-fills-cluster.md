@@ -5,4 +5,4 @@
 - **Cause:** repair made three full copies of every stripe with fewer than ten fragments, whatever the space.
 - **Fix:** it does so only while all owners of the copies are below 60%. See [spare space](../spare-space-of-stripes.md).
 - **Cost:** in a fuller cluster, such a block survives one further failure or none, until nodes return or are added.
-- **Test:** `TestRepairMakesCopiesOfStripeOnlyIfAllOwnersHaveSpareSpace`.
+- **Tests:** `TestRepairMakesCopiesOfStripeOnlyIfAllOwnersHaveSpareSpace`, `TestRackOutageFailsNoCallWithCopiesOrStripes`.

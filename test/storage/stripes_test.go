@@ -92,9 +92,11 @@ func TestCloneOfCodedFilesMakesNoCopyAndDisablingRestoresThree(t *testing.T) {
 func TestCloneOfCodedFilesMakesNoCopyWithoutOneNode(t *testing.T) {
 	f := startCodedFixture(t, 12, nil)
 	require.NoError(t, f.KillNodes(f.nodes[:1]))
+	putBytes := sumMetric(t, "vulcan_storage_put_bytes_total", f.nodes[1:]...)
 	for index, file := range f.files {
 		f.RequireCommand("clone", getFilePath(file), fmt.Sprint("/copy", index))
 	}
+	require.Equal(t, putBytes, sumMetric(t, "vulcan_storage_put_bytes_total", f.nodes[1:]...))
 	f.StartStoppedNodes()
 	f.waitForRecords(fragment.Count, f.nodes...)
 }
