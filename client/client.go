@@ -65,8 +65,11 @@ type User struct {
 
 // Client is a session with a cluster. It is safe for concurrent use.
 type Client struct {
-	endpoint *rpc.Endpoint
-	tree     *treeclient.Client
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	endpoint    *rpc.Endpoint
+	tree        *treeclient.Client
 	// reportCopyProgress is set by WithCopyProgress.
 	reportCopyProgress func(CopyResult)
 }
@@ -111,6 +114,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		Core: core, Meta: core.Meta, Files: openfile.NewTable(core, nil, options.Registerer),
 		Parallelism: cmp.Or(options.Parallelism, defaultParallelism), Root: treeclient.Root{Inode: ids.RootInode},
 	}}
+	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
 	return client.WithUser(user), nil
 }
 
@@ -161,6 +165,7 @@ func (c *Client) GetUID() uint32 {
 // session's locks and discards the unsaved changes of open files.
 func (c *Client) Close() error {
 	defer c.endpoint.Close()
+	c.endLifetime()
 	return treeclient.ConvertError(c.tree.Core.Close())
 }
 

@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"os"
 	"syscall"
+	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -37,7 +40,7 @@ func (c *Client) CreateTemporary(
 	}
 	file, err := c.openState(ctx, path, result.ToState(), os.O_RDWR|os.O_CREATE|os.O_EXCL, true)
 	if err != nil {
-		c.removeTemporaryName(ctx, entry)
+		c.removeTemporaryName(entry)
 		return nil, treeclient.WrapPathError("create", path, err)
 	}
 	return &TemporaryFile{File: file, entry: entry, hasTemporaryName: true}, nil
@@ -62,14 +65,25 @@ func (f *TemporaryFile) Discard() {
 	f.File.Discard()
 	if f.hasTemporaryName {
 		f.hasTemporaryName = false
-		f.client.removeTemporaryName(f.ctx, f.entry)
+		f.client.removeTemporaryName(f.entry)
 	}
 }
 
-// removeTemporaryName leaves no trace in history. After a failure, the name ends with the session.
-func (c *Client) removeTemporaryName(ctx context.Context, entry treeclient.EntryName) {
-	_, _ = c.tree.Meta.Remove(context.WithoutCancel(ctx), c.tree.Caller, &namespacepb.Remove{
-		Directory: uint64(entry.Directory), Name: []byte(entry.Name),
-		Remover: &namespacepb.Remover{ProcessId: namespacepb.DiscardProcessID},
-	})
+// removeTemporaryName leaves no trace in history. After an outage it continues in the background, because the session
+// of a server, with which the name would end, can last for months.
+func (c *Client) removeTemporaryName(entry treeclient.EntryName) {
+	needsRetry := func() bool {
+		_, err := c.tree.Meta.Remove(c.lifetime, c.tree.Caller, &namespacepb.Remove{
+			Directory: uint64(entry.Directory), Name: []byte(entry.Name),
+			Remover: &namespacepb.Remover{ProcessId: namespacepb.DiscardProcessID},
+		})
+		return errors.Is(treeclient.ConvertError(err), ErrUnavailable)
+	}
+	if needsRetry() {
+		go func() {
+			for isPending := true; isPending; {
+				isPending = ctxtime.Sleep(c.lifetime, time.Second) && needsRetry()
+			}
+		}()
+	}
 }

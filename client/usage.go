@@ -21,7 +21,7 @@ type Usage struct {
 	// AllocatedBytes is LogicalBytes without holes. Quotas limit it.
 	AllocatedBytes int64 `json:"allocated_bytes"`
 	// DeduplicatedBytes is the size of the distinct blocks, each counted once
-	// and without replication.
+	// and without replication. A file that the user cannot read counts with its allocated bytes.
 	DeduplicatedBytes int64 `json:"deduplicated_bytes"`
 }
 
@@ -56,6 +56,10 @@ func (u *usageCounter) countTree(ctx context.Context, node treeclient.Node) erro
 	var err error
 	if isNew := u.countInode(node.State); isNew && treeclient.IsRegularFile(node.State) {
 		err = u.Client.RetryWhileReclaimed(ctx, node, func(current treeclient.Node) error {
+			if u.Client.CheckAccess(current.State, namespacepb.AccessRead) != nil {
+				u.countUnreadableFile(current.State)
+				return nil
+			}
 			return u.api.forEachExtentPage(ctx, current.State, u.countBlocks)
 		})
 	} else {
@@ -84,6 +88,13 @@ func (u *usageCounter) countInode(state metaclient.State) bool {
 		usage.AllocatedBytes += int64(attributes.AllocatedBytes)
 	}
 	return true
+}
+
+// countUnreadableFile ignores the file's blocks, which would confirm a guess of its contents.
+func (u *usageCounter) countUnreadableFile(state metaclient.State) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.mu.usage.DeduplicatedBytes += int64(state.Attributes.AllocatedBytes)
 }
 
 func (u *usageCounter) countBlocks(extents []*namespacepb.Extent) error {

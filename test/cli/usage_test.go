@@ -65,6 +65,13 @@ func TestUsage(t *testing.T) {
 	cluster.RequireCommand("usage", "scan")
 	require.Contains(t, getRows("data/barley"), "10,010 (total)")
 
+	root.requireSuccess(t, "mkdir -p data/barley/{private,old}/cohort")
+	cluster.RequireCommand("seal", "/data/barley/private/cohort")
+	cluster.RequireCommand("seal", "/data/barley/old/cohort")
+	cluster.RequireCommand("usage", "scan")
+	require.Contains(t, getRows("data/barley --by age --time atime"), "2 tools 0 B 1 old/cohort 0 B 1 .")
+	require.Contains(t, cluster.RequireCommand("usage", "/data/barley", "--by=age", "--time=atime"), "private/cohort")
+
 	root.requireSuccess(t, "rm data/barley/old/{reads,link}")
 	cluster.RequireCommand("gc", "run")
 	quotas, err := files.ListQuotas(t.Context())

@@ -277,3 +277,17 @@ func TestConcurrentRestoresShareTheirMissingAncestors(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 2)
 }
+
+func TestDiskUsageConfirmsNoGuessOfAnUnreadableFile(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	require.NoError(t, errors.Join(
+		f.Mkdir(ctx, f.getPath("scratch"), 0o755),
+		f.WriteFile(ctx, f.getPath("scratch/private"), []byte("positive"), 0o600),
+		f.WriteFile(ctx, f.getPath("scratch/guess"), []byte("positive"), 0o644),
+	))
+	for user, expectedBytes := range map[uint32]int64{0: 8, 2001: 16} {
+		usage, err := f.WithUser(client.User{UID: user, GID: user}).DiskUsage(ctx, f.getPath("scratch"))
+		require.NoError(t, err)
+		require.Equal(t, expectedBytes, usage.DeduplicatedBytes, "uid %d", user)
+	}
+}

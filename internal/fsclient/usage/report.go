@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -241,9 +242,28 @@ func Summarize(ctx context.Context, c *treeclient.Client, path string) (*Summary
 		return nil, err
 	}
 	if c.IsOwnerOrRoot(state) || state.Attributes.Project == state.Attributes.Inode {
-		if summary, err := readRow(ctx, c, state.GetInode()); summary != nil || err != nil {
-			return summary, err
+		if summary, err := readRow(ctx, c, state.GetInode()); err != nil {
+			return nil, err
+		} else if summary != nil {
+			summary.SealedTrees = slices.DeleteFunc(summary.SealedTrees, func(tree Part) bool {
+				return !isListable(ctx, c, state.GetInode(), string(tree.Path))
+			})
+			return summary, nil
 		}
 	}
 	return newTreeCounter(c, rate.Inf).sumDirectory(ctx, treeclient.Node{Path: treeclient.NewPath(path), State: state})
+}
+
+// isListable reports whether listings would show the user relativePath, which starts at directory.
+func isListable(ctx context.Context, c *treeclient.Client, directory ids.Inode, relativePath string) bool {
+	names := strings.Split(relativePath, "/")
+	for _, name := range names[:len(names)-1] {
+		state, err := c.LookupEntry(ctx, treeclient.EntryName{Directory: directory, Name: name})
+		if err != nil || !state.IsDirectory() ||
+			c.CheckAccess(state, namespacepb.AccessRead|namespacepb.AccessExecute) != nil {
+			return false
+		}
+		directory = state.GetInode()
+	}
+	return true
 }
