@@ -7,13 +7,14 @@ which more than triples the space of those blocks. A tolerated fault then ended 
 
 ## Options
 
-These were compared by arithmetic; only the last was built.
+These were compared by arithmetic; the last was built.
 
 | Option | Why not |
 | --- | --- |
 | Never make copies | A nearly empty cluster would keep blocks with eight fragments, one failure from a loss |
 | Let the control leader defer for longer | The deferral ends, and clients' stamps do not ask the leader |
 | One or two copies instead of three | The copies share nodes with fragments, so two lost nodes take both kinds. Repair also completes any copy to three |
+| Acknowledge a clone of a degraded stripe above 60% | Built and removed: a save must survive two further failures |
 | Refuse a clone of a degraded stripe | Copies pass that call, and the refusal makes the source no safer |
 | A limit at the recipient | An empty node would accept every block, and repair would then force those on the other two owners |
 | Copies up to 80%, like the deferral | It leaves 5 points before history is discarded, and no space for the fragments that must still be rebuilt |
@@ -24,4 +25,5 @@ space in their answers. It reserves 11 times each block until the next answer, b
 
 ## What it costs
 
-Above 60%, a block with eight or nine fragments stays so until nodes return or are added, and a clone of it is acknowledged. New bytes always get three copies.
+Above 60%, a block with eight or nine fragments stays so until nodes return or are added. A clone of it stores three copies, like new bytes,
+so a large clone during a rack's outage can still fill the cluster.

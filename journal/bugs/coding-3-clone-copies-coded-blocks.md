@@ -4,9 +4,9 @@
 - **Symptom:** the clone filled a cluster that was 47% used, and failed. Also, `cp` of a coded file made the nodes read 21 times its size.
 - **Cause:** the stamp of a stripe needed all 11 owners, and the client answered a refused or slow stamp with a get and a put. Three nodes each had
   the stripe reread, which is 4.2 times the block. `CheckCopies` never counted a stripe, so a save repeated that stamp up to four times.
-- **Fix:** ten fragments count, for stamps and for `CheckCopies`. Eight or nine count unless there is [spare space](../spare-space-of-stripes.md) for copies.
+- **Fix:** ten fragments count, for stamps and for `CheckCopies`. With [fewer](../spare-space-of-stripes.md), the client still puts copies.
   A stamp builds the fragments that a rebalancing has not moved yet, and leaves absent owners to repair. A client whose stamp was slow waits for one holder before it copies.
 - **Cost:** one more round trip per stamp of a stripe. A stamp waits up to 10 s for a hung owner. `StampRequest.is_stripe_only` needs format 8.
-- **Tests:** `TestStampCountsTenFragmentsAndRepairReachesTheEleventh`, `TestStampOfUnsafeStripeAsksForCopiesOnlyWithSpareSpace`,
+- **Tests:** `TestStampCountsTenFragmentsAndRepairReachesTheEleventh`, `TestStampOfUnsafeStripeAsksForCopies`,
   `TestStampBuildsFragmentsThatRepairHasNotMoved`, `TestB1CheckCountsTenFragmentsAsThreeCopies`, `TestStampAsksOneHolderOfStripeBeforeItPutsCopies`,
   `TestCloneOfCodedFilesMakesNoCopyWithoutOneNode`.

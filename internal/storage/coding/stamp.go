@@ -11,12 +11,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
-// minSpareBytesForPuts covers the puts that a client makes in parallel after its stamps are refused.
-const minSpareBytesForPuts = 64 * block.MaxSize
-
 // StampStripes sets isStamped for each of hashes of which the node has a fragment, and whose owners have reread
-// enough fragments and raised their stamps to epoch (B1). That is a safe stripe, or any that can be decoded if
-// the three copies that the caller would put exceed the spare space.
+// enough fragments and raised their stamps to epoch (B1). The caller puts three copies of the others.
 func (coder *Coder) StampStripes(ctx context.Context, hashes []block.Hash, epoch ids.Epoch, isStamped []bool) {
 	var coded []blockstore.Info
 	positions := make(map[block.Hash][]int)
@@ -48,7 +44,7 @@ func (coder *Coder) StampStripes(ctx context.Context, hashes []block.Hash, epoch
 func (pass *Pass) stampFragments(ctx context.Context, tasks []*task) []*task {
 	// The query finds the owners that do not answer, and saves rereading a stripe that the caller will copy.
 	pass.offerFragments(ctx, tasks, actionQuery, nil)
-	tasks = selectTasks(tasks, func(t *task) bool { return pass.isStampSufficient(t, pass.isReachable) })
+	tasks = selectTasks(tasks, func(t *task) bool { return pass.isStampSafe(t, pass.isReachable) })
 	pass.offerFragments(ctx, tasks, actionReread, nil)
 
 	// After a change of the map, some fragments are still on their previous owners.
@@ -59,7 +55,7 @@ func (pass *Pass) stampFragments(ctx context.Context, tasks []*task) []*task {
 		return !t.fragmentOwners[index].isConfirmed && pass.canStoreFragment(t.fragmentOwners[index])
 	})
 	return selectTasks(tasks, func(t *task) bool {
-		return pass.isStampSufficient(t, isConfirmed) &&
+		return pass.isStampSafe(t, isConfirmed) &&
 			pass.areAnswersValid(t, selectOwners(t.fragmentOwners, isConfirmed), pass.getMap())
 	})
 }
@@ -78,16 +74,4 @@ func (pass *Pass) listStampedNodes(t *task, hasStamp func(owner) bool) (nodes []
 
 func (pass *Pass) isStampSafe(t *task, hasStamp func(owner) bool) bool {
 	return placement.IsAsSafeAsCopies(pass.listStampedNodes(t, hasStamp))
-}
-
-func (pass *Pass) isStampSufficient(t *task, hasStamp func(owner) bool) bool {
-	return pass.isStampSafe(t, hasStamp) ||
-		len(pass.listStampedNodes(t, hasStamp)) >= fragment.DataCount && !pass.canPutCopies(t)
-}
-
-// canPutCopies reports whether the first candidates that have answered have the spare space for the copies of t.
-func (pass *Pass) canPutCopies(t *task) bool {
-	targets := selectOwners(makeOwners(pass.clusterMap.GetCandidates(placement.GetGroup(t.Hash))),
-		func(target owner) bool { return slices.Contains(t.stripe[:], target.Node) && pass.isReachable(target) })
-	return pass.haveSpareBytes(targets[:min(len(targets), placement.CopyCount)], minSpareBytesForPuts)
 }

@@ -96,7 +96,7 @@ func TestStampCountsTenFragmentsAndRepairReachesTheEleventh(t *testing.T) {
 	cluster.requireRecords(0, 11)
 }
 
-func TestStampOfUnsafeStripeAsksForCopiesOnlyWithSpareSpace(t *testing.T) {
+func TestStampOfUnsafeStripeAsksForCopies(t *testing.T) {
 	for killedCount := 2; killedCount <= 4; killedCount++ {
 		t.Run(fmt.Sprint(killedCount), func(t *testing.T) {
 			cluster := newCodingCluster(t, 12)
@@ -107,7 +107,7 @@ func TestStampOfUnsafeStripeAsksForCopiesOnlyWithSpareSpace(t *testing.T) {
 			cluster.setUsedPercent(50)
 			require.False(t, cluster.stampBlock(youngStamp))
 			cluster.setUsedPercent(60)
-			require.Equal(t, killedCount <= fragment.ParityCount, cluster.stampBlock(youngStamp))
+			require.False(t, cluster.stampBlock(youngStamp))
 		})
 	}
 }
