@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"io/fs"
+	"math"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // ReadDir returns all entries of a directory, sorted by name. Their Info makes
@@ -39,10 +41,13 @@ func (e unsearchableEntry) Info() (fs.FileInfo, error) {
 
 // readEntries returns the next entries, at most limit of them if limit is positive.
 func readEntries(ctx context.Context, r *treeclient.DirectoryReader, limit int) (entries []fs.DirEntry, err error) {
-	r.NeedsAllEntries = limit <= 0
+	maxPageEntries := namespacepb.MaxPageEntries
+	if limit <= 0 {
+		maxPageEntries = math.MaxInt
+	}
 	for err == nil && (!r.IsAtEnd || len(r.Unread) > 0) && (limit <= 0 || len(entries) < limit) {
 		if len(r.Unread) == 0 {
-			r.Unread, err = r.ReadPage(ctx)
+			r.Unread, _, err = r.ReadLimitedPage(ctx, maxPageEntries)
 		} else {
 			entries, r.Unread = append(entries, newDirEntry(r, r.Unread[0])), r.Unread[1:]
 		}

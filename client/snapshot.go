@@ -182,7 +182,7 @@ func (c *Client) DiffSnapshots(
 	err := cmp.Or(oldErr, newErr)
 	if err == nil {
 		err = snapshot.NewStore(c.tree.Core).
-			CompareTrees(ctx, c.tree.Caller, ".", older.record.Root, newer.record.Root, report)
+			CompareTrees(ctx, c.tree.Caller, treeclient.NewPath("."), older.record.Root, newer.record.Root, report)
 	}
 	return treeclient.WrapPathError("snapshot", path, err)
 }

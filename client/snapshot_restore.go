@@ -78,7 +78,7 @@ func (s snapshotCopy) copyEntry(ctx context.Context, entry *snapshotpb.Entry, de
 	}
 	if entry.IsDirectory() {
 		s.DirectoryCount.Add(1)
-		err = s.copyChildren(ctx, entry, destination)
+		err = destination.Path.Descend(func() error { return s.copyChildren(ctx, entry, destination) })
 	} else {
 		s.FileCount.Add(1)
 		s.ByteCount.Add(int64(entry.Size))

@@ -49,14 +49,14 @@ func (l *PackedListing) UnpackPage(index int) ([]*namespacepb.DirectoryEntry, er
 	return decoded.Entries[len(decoded.Entries)-(page.endIndex-index):], nil
 }
 
-// listingPacker builds a PackedListing.
-type listingPacker struct {
+// ListingPacker builds a PackedListing. The zero value is ready.
+type ListingPacker struct {
 	listing PackedListing
 	pending []*namespacepb.DirectoryEntry
 }
 
-// addEntries takes entries in name order.
-func (p *listingPacker) addEntries(entries []*namespacepb.DirectoryEntry) error {
+// AddEntries takes entries in name order.
+func (p *ListingPacker) AddEntries(entries []*namespacepb.DirectoryEntry) error {
 	for _, entry := range entries {
 		p.pending = append(p.pending, &namespacepb.DirectoryEntry{Name: entry.Name, Entry: entry.Entry})
 		if crc32.ChecksumIEEE(entry.Name)%meanPackedPageEntries == 0 || len(p.pending) == namespacepb.MaxPageEntries {
@@ -68,7 +68,10 @@ func (p *listingPacker) addEntries(entries []*namespacepb.DirectoryEntry) error 
 	return nil
 }
 
-func (p *listingPacker) flushPage() error {
+// FinishListing must be the last call.
+func (p *ListingPacker) FinishListing() (*PackedListing, error) { return &p.listing, p.flushPage() }
+
+func (p *ListingPacker) flushPage() error {
 	encoded, err := (&namespacepb.ReadDirectoryResponse{Entries: p.pending}).MarshalVT()
 	page := packedPage{p.listing.CountEntries() + len(p.pending), unique.Make(string(s2.Encode(nil, encoded)))}
 	p.listing.pages, p.pending = append(p.listing.pages, page), nil
@@ -80,7 +83,7 @@ func (l *PackedListing) applyChanges(changes []*namespacepb.DirectoryEntry) (*Pa
 	if len(changes) == 0 {
 		return l, nil
 	}
-	var packer listingPacker
+	var packer ListingPacker
 	for index := 0; index < l.CountEntries() || len(changes) > 0; {
 		entries, err := l.UnpackPage(index)
 		if err != nil {
@@ -89,10 +92,10 @@ func (l *PackedListing) applyChanges(changes []*namespacepb.DirectoryEntry) (*Pa
 		changeCount := sort.Search(len(changes), func(changeIndex int) bool {
 			return len(entries) > 0 && compareNames(changes[changeIndex], entries[len(entries)-1]) > 0
 		})
-		if err := packer.addEntries(mergeChanges(entries, changes[:changeCount])); err != nil {
+		if err := packer.AddEntries(mergeChanges(entries, changes[:changeCount])); err != nil {
 			return nil, err
 		}
 		index, changes = index+len(entries), changes[changeCount:]
 	}
-	return &packer.listing, packer.flushPage()
+	return packer.FinishListing()
 }

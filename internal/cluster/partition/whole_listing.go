@@ -18,7 +18,7 @@ func (r *Router) ReadWholeListing(ctx context.Context, directory uint64) (*Packe
 	if err != nil {
 		return nil, err
 	}
-	var packer listingPacker
+	var packer ListingPacker
 	for request, isComplete := (&namespacepb.ReadDirectoryRequest{Directory: directory}), false; !isComplete; {
 		page, err := r.ReadDirectory(ctx, request)
 		if err != nil {
@@ -28,7 +28,7 @@ func (r *Router) ReadWholeListing(ctx context.Context, directory uint64) (*Packe
 			request.AfterName = page.Entries[len(page.Entries)-1].Name
 		}
 		round, err = changes.readRound(ctx, true)
-		if err := cmp.Or(err, packer.addEntries(page.Entries)); err != nil {
+		if err := cmp.Or(err, packer.AddEntries(page.Entries)); err != nil {
 			return nil, err
 		}
 	}

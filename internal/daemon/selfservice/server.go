@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/mountcall"
 )
 
@@ -115,7 +116,9 @@ func (r *response) getError() error {
 // ServeCall is a mountcall.Handler.
 func ServeCall(ctx context.Context, call mountcall.Context, encodedRequest []byte) []byte {
 	var result response
-	result.setError(runRequest(ctx, call, encodedRequest, &result))
+	result.setError(memorybudget.RunWithinBudget(ctx, func(ctx context.Context) error {
+		return runRequest(ctx, call, encodedRequest, &result)
+	}))
 	var encoded bytes.Buffer
 	_ = gob.NewEncoder(&encoded).Encode(result) // The caller reports a truncated response.
 	return encoded.Bytes()

@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -10,40 +11,48 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
+	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/sealedtree"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/statahead"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// directoryHandle holds one whole listing. An offset is the number of preceding entries.
+// directoryHandle holds one whole listing.
 type directoryHandle struct {
 	node *kernelNode
 	// call is nil unless a request of package mountcall was submitted through this handle.
 	call atomic.Pointer[mountCall]
 
 	mu sync.Mutex
-	// head has "." and "..", and all other entries unless these are in packed. It is nil before the first read.
-	head   []*namespacepb.DirectoryEntry
-	packed *partition.PackedListing
-	// page caches the entries of packed from pageOffset.
+	// listing is nil before the first read.
+	listing *directoryListing
+	// page caches the entries of a packed listing from pageOffset.
 	page       []*namespacepb.DirectoryEntry
 	pageOffset uint64
+	// releaseHold, if not nil, ends the hold on listing.entries or on page.
+	releaseHold func()
 }
 
-// getEntries returns some entries from offset, or none at the end of the listing.
-func (h *directoryHandle) getEntries(offset uint64) (_ []*namespacepb.DirectoryEntry, err error) {
-	headCount := uint64(len(h.head))
-	switch {
-	case offset < headCount:
-		return h.head[offset:], nil
-	case h.packed == nil || offset >= headCount+uint64(h.packed.CountEntries()):
-		return nil, nil
-	case offset < h.pageOffset || offset >= h.pageOffset+uint64(len(h.page)):
-		h.pageOffset = offset
-		h.page, err = h.packed.UnpackPage(int(offset - headCount))
+func (h *directoryHandle) releaseEntries() {
+	if h.releaseHold != nil {
+		h.releaseHold()
 	}
-	return h.page[offset-h.pageOffset:], err
+	h.page, h.releaseHold = nil, nil
+}
+
+// getEntries is directoryListing.getEntries that caches the last unpacked page, if held admits it.
+func (h *directoryHandle) getEntries(offset uint64, held *heldEntries) ([]*namespacepb.DirectoryEntry, error) {
+	if offset >= h.pageOffset && offset-h.pageOffset < uint64(len(h.page)) {
+		return h.page[offset-h.pageOffset:], nil
+	}
+	entries, err := h.listing.getEntries(offset)
+	if h.listing.packed != nil {
+		h.releaseEntries()
+		if h.releaseHold = held.holdEntries(entries, maxHeldPageEntries); h.releaseHold != nil {
+			h.page, h.pageOffset = entries, offset
+		}
+	}
+	return entries, err
 }
 
 // OpenDir opens a directory.
@@ -87,6 +96,11 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 	fs.cancelCall(input.Fh)
 	defer fs.metrics.recordRequest(input.Opcode, time.Now())
+	if h := fs.directoryHandles.get(input.Fh); h != nil {
+		h.mu.Lock()
+		h.releaseEntries()
+		h.mu.Unlock()
+	}
 	fs.directoryHandles.remove(input.Fh)
 }
 
@@ -97,36 +111,43 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 	h := fs.directoryHandles.get(input.Fh)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if input.Offset == 0 || h.head == nil {
-		if err := fs.startListing(ctx, n.inode, h); err != nil {
+	if input.Offset == 0 || h.listing == nil {
+		if err := fs.startListing(ctx, n.inode, h); errors.Is(err, memorybudget.ErrExhausted) {
+			fs.options.Logger.Error("refusing a listing near the memory limit", "inode", n.inode.number)
+			return fuse.Status(syscall.ENOMEM)
+		} else if err != nil {
 			return fs.toStatus(err)
 		}
 		fs.recordRead(n, int(input.Flags))
 	}
-	entries, err := h.getEntries(input.Offset)
-	if err != nil {
-		return fs.toStatus(err)
-	}
 	end := input.Offset
-	for _, entry := range entries {
-		if !out.AddDirEntry(fuse.DirEntry{Name: string(entry.Name), Ino: entry.Entry.Inode, Mode: entry.Entry.Type}) {
-			break
+	for hasRoom := true; hasRoom; {
+		entries, err := h.getEntries(end, &fs.heldPages)
+		if err != nil {
+			return fs.toStatus(err)
 		}
-		end++
+		hasRoom = len(entries) > 0
+		for _, entry := range entries {
+			listed := fuse.DirEntry{Name: string(entry.Name), Ino: entry.Entry.Inode, Mode: entry.Entry.Type}
+			if hasRoom = out.AddDirEntry(listed); !hasRoom {
+				break
+			}
+			end++
+		}
 	}
-	if h.packed != nil || len(h.head) > namespacepb.MaxContentsEntries {
+	if h.listing.packed != nil || dotEntryCount+h.listing.countEntries() > namespacepb.MaxContentsEntries {
 		key := statahead.Key{Thread: ctx.thread, Directory: n.inode.number}
-		listing := &directoryHandle{head: h.head, packed: h.packed}
-		fs.largeListings.RecordRead(key, input.Offset, end, listing.getEntries)
+		fs.largeListings.RecordRead(key, input.Offset, end, h.listing.getEntries)
 	}
 	return fuse.OK
 }
 
 func (fs *fileSystem) startListing(ctx context.Context, directory *inode, h *directoryHandle) error {
-	h.head, h.packed, h.page = nil, nil, nil
-	entries, parent, err := readSealedEntries(ctx, h.node)
+	h.releaseEntries()
+	h.listing = nil
+	listing, err := readSealedEntries(ctx, h.node)
 	if errors.Is(err, sealedtree.ErrNoManifest) {
-		entries, parent, err = fs.readEntries(ctx, directory, h)
+		listing, err = fs.readEntries(ctx, directory)
 	}
 	if errors.Is(err, syscall.ESTALE) {
 		// POSIX gives ENOENT for a removed directory, which libc treats as the end.
@@ -135,29 +156,42 @@ func (fs *fileSystem) startListing(ctx context.Context, directory *inode, h *dir
 	if err != nil {
 		return err
 	}
-	h.head = append([]*namespacepb.DirectoryEntry{
-		{Name: []byte("."), Entry: &namespacepb.Entry{Inode: uint64(directory.number), Type: syscall.S_IFDIR}},
-		{Name: []byte(".."), Entry: &namespacepb.Entry{Inode: parent, Type: syscall.S_IFDIR}},
-	}, entries...)
-	if h.packed != nil && h.packed.CountEntries() > namespacepb.MaxPageEntries {
-		fs.client.Meta.KeepListing(directory.number)
+	if len(listing.entries) > namespacepb.MaxPageEntries {
+		h.releaseHold = fs.heldCopies.holdEntries(listing.entries, maxHeldCopyEntries)
+	} else {
+		h.releaseHold = fs.heldPages.holdEntries(listing.entries, maxHeldPageEntries)
 	}
+	if h.releaseHold == nil {
+		if err := cmp.Or(memorybudget.CheckHeap(), listing.packEntries()); err != nil {
+			return err
+		}
+	}
+	listing.inode = uint64(directory.number)
+	h.listing = &listing
 	return nil
 }
 
-// readEntries returns all entries of directory, or sets h.packed. The client's copy of a large directory is
-// updated again after OPENDIR, because a program may change the directory before it reads from an open descriptor.
-func (fs *fileSystem) readEntries(
-	ctx context.Context, directory *inode, h *directoryHandle,
-) (entries []*namespacepb.DirectoryEntry, parent uint64, err error) {
-	if listing, isKept, err := fs.client.Meta.ReadListing(ctx, directory.number); isKept {
-		return listing.Entries, listing.Parent, err
+// readEntries returns all entries of directory. The client's copy of a large directory is updated again
+// after OPENDIR, because a program may change the directory before it reads from an open descriptor.
+func (fs *fileSystem) readEntries(ctx context.Context, directory *inode) (listing directoryListing, _ error) {
+	if kept, isKept, err := fs.client.Meta.ReadListing(ctx, directory.number); isKept {
+		return directoryListing{entries: kept.Entries, parent: kept.Parent}, err
 	}
 	request := &namespacepb.ReadDirectoryRequest{Directory: uint64(directory.number)}
 	page, err := fs.client.Meta.ReadDirectory(ctx, request)
-	if err != nil || page.IsWholeListing() {
-		return page.GetEntries(), page.GetDirectory().GetParent(), err
+	if listing.parent = page.GetDirectory().GetParent(); err != nil || page.IsWholeListing() {
+		listing.entries = page.GetEntries()
+		return listing, err
 	}
-	h.packed, err = fs.client.Meta.ReadWholeListing(ctx, uint64(directory.number))
-	return nil, page.Directory.GetParent(), err
+	if err := memorybudget.CheckHeap(); err != nil {
+		return listing, err
+	}
+	err = memorybudget.RunWithinBudget(ctx, func(ctx context.Context) (err error) {
+		listing.packed, err = fs.client.Meta.ReadWholeListing(ctx, uint64(directory.number))
+		return err
+	})
+	if listing.countEntries() > namespacepb.MaxPageEntries {
+		fs.client.Meta.KeepListing(directory.number)
+	}
+	return listing, err
 }

@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
+	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
@@ -165,14 +168,27 @@ func (fs *fileSystem) openSealedFile(
 }
 
 // readSealedEntries is readEntries in a manifest. It gives sealedtree.ErrNoManifest if the shards must answer.
-func readSealedEntries(ctx context.Context, n *kernelNode) (_ []*namespacepb.DirectoryEntry, parent uint64, _ error) {
+func readSealedEntries(ctx context.Context, n *kernelNode) (listing directoryListing, _ error) {
 	sealed := n.sealed.Load()
 	if sealed == nil {
-		return nil, 0, sealedtree.ErrNoManifest
+		return listing, sealedtree.ErrNoManifest
 	}
-	entries, err := sealed.ListEntries(ctx)
+	var packer *partition.ListingPacker
+	err := sealed.VisitEntries(ctx, func(page []*namespacepb.DirectoryEntry) error {
+		if packer == nil {
+			if listing.entries = append(listing.entries, page...); len(listing.entries) <= namespacepb.MaxPageEntries {
+				return nil
+			}
+			packer, page, listing.entries = new(partition.ListingPacker), listing.entries, nil
+		}
+		return cmp.Or(memorybudget.CheckHeap(), packer.AddEntries(page))
+	})
+	if err == nil && packer != nil {
+		listing.packed, err = packer.FinishListing()
+	}
 	if errors.Is(err, syscall.ESTALE) { // The directory was opened before the unseal.
 		err = sealedtree.ErrNoManifest
 	}
-	return entries, n.inode.file.GetState().Parent, err
+	listing.parent = n.inode.file.GetState().Parent
+	return listing, err
 }

@@ -34,18 +34,18 @@ func (c *Client) ReadWholeListing(ctx context.Context, directory uint64) (*parti
 	return listing, err
 }
 
-// ReadListedStates returns the entries of listing from index, at least minCount of them unless it ends before.
+// ReadListedStates returns the entries of listing from index, count of them unless it ends before.
 // They have their current states, as with ReadDirectory.
 func (c *Client) ReadListedStates(
-	ctx context.Context, listing *partition.PackedListing, index, minCount int,
+	ctx context.Context, listing *partition.PackedListing, index, count int,
 ) (DirectoryPage, error) {
 	page := DirectoryPage{ReadDirectoryResponse: new(namespacepb.ReadDirectoryResponse), Epoch: c.session.GetEpoch()}
-	for !page.End && len(page.Entries) < minCount {
+	for !page.End && len(page.Entries) < count {
 		entries, err := listing.UnpackPage(index + len(page.Entries))
 		if err != nil {
 			return DirectoryPage{}, err
 		}
-		page.Entries = append(page.Entries, entries...)
+		page.Entries = append(page.Entries, entries[:min(len(entries), count-len(page.Entries))]...)
 		page.End = index+len(page.Entries) == listing.CountEntries()
 	}
 	return page, c.fetchRemoteStates(ctx, page.Entries)

@@ -98,20 +98,24 @@ func (n *Node) Lookup(ctx context.Context, name []byte) (*Node, error) {
 	return &Node{tree: n.tree, Depth: n.Depth + 1, State: found.State, pages: found.Pages}, nil
 }
 
-// ListEntries returns the entries of the directory n in order, without states. It fails as Lookup does.
-func (n *Node) ListEntries(ctx context.Context) (entries []*namespacepb.DirectoryEntry, _ error) {
+// VisitEntries calls visit with the entries of the directory n, in order and without states, a page at a time.
+// It fails as Lookup does.
+func (n *Node) VisitEntries(ctx context.Context, visit func([]*namespacepb.DirectoryEntry) error) error {
 	contents, pages, err := n.getPages(ctx)
-	if err != nil {
-		return nil, err
-	}
-	err = n.readPages(ctx, contents, pages, nil, func(name []byte, entry *namespacepb.ManifestEntry) {
-		attributes := entry.State.GetAttributes()
-		entries = append(entries, &namespacepb.DirectoryEntry{
-			Name:  bytes.Clone(name),
-			Entry: &namespacepb.Entry{Inode: attributes.GetInode(), Type: attributes.GetType()},
+	for ; err == nil && len(pages) > 0; pages = pages[1:] {
+		var entries []*namespacepb.DirectoryEntry
+		err = n.readPages(ctx, contents, pages[:1], nil, func(name []byte, entry *namespacepb.ManifestEntry) {
+			attributes := entry.State.GetAttributes()
+			entries = append(entries, &namespacepb.DirectoryEntry{
+				Name:  bytes.Clone(name),
+				Entry: &namespacepb.Entry{Inode: attributes.GetInode(), Type: attributes.GetType()},
+			})
 		})
-	})
-	return entries, err
+		if err == nil {
+			err = visit(entries)
+		}
+	}
+	return err
 }
 
 func (n *Node) getPages(ctx context.Context) (*treeContents, []*namespacepb.ManifestPage, error) {

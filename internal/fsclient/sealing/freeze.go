@@ -9,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/sealedtree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -18,7 +19,7 @@ const maxManifestExtents = 64
 // sealAttempt is one seal from its first mark to its publication.
 type sealAttempt struct {
 	Sealer
-	path string
+	path *treeclient.Path
 	mark *namespacepb.SealMark
 
 	mu           sync.Mutex
@@ -31,7 +32,9 @@ func (s *sealAttempt) freezeAndPublish(ctx context.Context, root *namespacepb.In
 	i := s.newInspection(root, nil)
 	writer := &sealedtree.ManifestWriter{PutBlock: blocks.putBlock}
 	entry, err := s.walkTree(ctx, s.path, root, &walk{
-		enter: func(ctx context.Context, path string, state *namespacepb.InodeState) (*namespacepb.InodeState, error) {
+		enter: func(
+			ctx context.Context, path *treeclient.Path, state *namespacepb.InodeState,
+		) (*namespacepb.InodeState, error) {
 			blocks.advanceOldPin(ctx)
 			state, err := s.freezeInode(ctx, path, state.Attributes.Inode)
 			if err != nil {
@@ -101,7 +104,9 @@ func (s *sealAttempt) abortSeal(ctx context.Context) error {
 }
 
 // freezeInode replaces an obsolete mark.
-func (s *sealAttempt) freezeInode(ctx context.Context, path string, inode uint64) (*namespacepb.InodeState, error) {
+func (s *sealAttempt) freezeInode(
+	ctx context.Context, path *treeclient.Path, inode uint64,
+) (*namespacepb.InodeState, error) {
 	s.mu.Lock()
 	s.frozenInodes = append(s.frozenInodes, inode)
 	s.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -23,7 +24,7 @@ type inspection struct {
 }
 
 type partlyLinkedInode struct {
-	path      string
+	path      *treeclient.Path
 	nameCount uint32
 }
 
@@ -36,11 +37,13 @@ func (s Sealer) newInspection(root *namespacepb.InodeState, writers map[uint64]s
 
 // inspectTree finds a reason to refuse a tree without disturbing its users.
 func (s Sealer) inspectTree(
-	ctx context.Context, path string, root *namespacepb.InodeState, writers map[uint64]string,
+	ctx context.Context, path *treeclient.Path, root *namespacepb.InodeState, writers map[uint64]string,
 ) error {
 	i := s.newInspection(root, writers)
 	_, err := s.walkTree(ctx, path, root, &walk{
-		enter: func(ctx context.Context, path string, state *namespacepb.InodeState) (*namespacepb.InodeState, error) {
+		enter: func(
+			ctx context.Context, path *treeclient.Path, state *namespacepb.InodeState,
+		) (*namespacepb.InodeState, error) {
 			if err := i.checkInode(state.Attributes); err != nil {
 				return nil, err
 			}
@@ -69,7 +72,7 @@ func (i *inspection) checkInode(attributes *namespacepb.Attributes) error {
 	}
 }
 
-func (i *inspection) countName(path string, attributes *namespacepb.Attributes) {
+func (i *inspection) countName(path *treeclient.Path, attributes *namespacepb.Attributes) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	if attributes.IsDirectory() {

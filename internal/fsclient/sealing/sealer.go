@@ -22,6 +22,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -70,7 +71,8 @@ var errNotSealed = refuse(syscall.EINVAL, "it is not sealed")
 
 // Seal seals the directory root, whose path is for errors. It changes nothing unless a first walk finds no
 // reason to refuse. After a later failure it thaws the tree.
-func (s Sealer) Seal(ctx context.Context, path string, root uint64) (Result, error) {
+func (s Sealer) Seal(ctx context.Context, rootPath string, root uint64) (Result, error) {
+	path := treeclient.NewPath(rootPath)
 	state, err := s.prepareRoot(ctx, path, root)
 	if err != nil {
 		return Result{}, err
@@ -100,7 +102,7 @@ func (s Sealer) Seal(ctx context.Context, path string, root uint64) (Result, err
 }
 
 // prepareRoot ends any unfinished seal of root, and returns its state.
-func (s Sealer) prepareRoot(ctx context.Context, path string, root uint64) (*namespacepb.InodeState, error) {
+func (s Sealer) prepareRoot(ctx context.Context, path *treeclient.Path, root uint64) (*namespacepb.InodeState, error) {
 	state, err := s.Cluster.GetState(ctx, root)
 	switch mark := state.GetAttributes().GetSeal(); {
 	case err != nil:
@@ -122,14 +124,15 @@ func (s Sealer) prepareRoot(ctx context.Context, path string, root uint64) (*nam
 }
 
 // Unseal makes a sealed tree mutable. It also removes what an interrupted command has left at and below inode.
-func (s Sealer) Unseal(ctx context.Context, path string, inode uint64) error {
+func (s Sealer) Unseal(ctx context.Context, inodePath string, inode uint64) error {
+	path := treeclient.NewPath(inodePath)
 	state, err := s.Cluster.GetState(ctx, inode)
 	mark := state.GetAttributes().GetSeal()
 	switch {
 	case err != nil:
 		return err
 	case mark == nil:
-		return s.thawPartitions(ctx, path, state.Attributes.Partitions)
+		return s.thawPartitions(ctx, inodePath, state.Attributes.Partitions)
 	case mark.Root == inode:
 		return s.endSeal(ctx, path, mark, namespacepb.ChangeSeal_ACTION_REVOKE)
 	}
@@ -154,7 +157,7 @@ func (s Sealer) thawPartitions(ctx context.Context, path string, partitions []ui
 
 // endSeal applies action to the root of mark, and thaws the tree.
 func (s Sealer) endSeal(
-	ctx context.Context, path string, mark *namespacepb.SealMark, action namespacepb.ChangeSeal_Action,
+	ctx context.Context, path *treeclient.Path, mark *namespacepb.SealMark, action namespacepb.ChangeSeal_Action,
 ) error {
 	_, err := s.changeSeal(ctx, mark.Root, action, mark)
 	switch {
@@ -173,7 +176,7 @@ func newOtherSealerError(mark *namespacepb.SealMark) error {
 }
 
 // thawTree removes an obsolete mark from top and from the inodes below it.
-func (s Sealer) thawTree(ctx context.Context, path string, top uint64, mark *namespacepb.SealMark) error {
+func (s Sealer) thawTree(ctx context.Context, path *treeclient.Path, top uint64, mark *namespacepb.SealMark) error {
 	if !s.Caller.IsPrivileged() && s.Caller.Uid != mark.Uid {
 		return newOtherSealerError(mark)
 	}
@@ -183,7 +186,9 @@ func (s Sealer) thawTree(ctx context.Context, path string, top uint64, mark *nam
 	}
 	thawInode := func(ctx context.Context, inode uint64) error { return s.thawInode(ctx, inode, mark) }
 	_, err = s.walkTree(ctx, path, state, &walk{
-		enter: func(_ context.Context, _ string, state *namespacepb.InodeState) (*namespacepb.InodeState, error) {
+		enter: func(
+			_ context.Context, _ *treeclient.Path, state *namespacepb.InodeState,
+		) (*namespacepb.InodeState, error) {
 			if state.Attributes.Seal.GetId() != mark.Id {
 				return nil, nil
 			}
@@ -239,9 +244,9 @@ func (s Sealer) changeSeal(
 	return s.Cluster.ChangeSeal(context.WithoutCancel(ctx), s.Caller, change)
 }
 
-func wrapPathError(path string, err error) error {
+func wrapPathError(path *treeclient.Path, err error) error {
 	if _, hasPath := errors.AsType[*fs.PathError](err); err == nil || hasPath {
 		return err
 	}
-	return &fs.PathError{Path: path, Err: err}
+	return &fs.PathError{Path: path.String(), Err: err}
 }

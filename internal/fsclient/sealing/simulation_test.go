@@ -152,7 +152,11 @@ func (c *simulatedClient) chooseInode() uint64 {
 
 // compareDirectory returns the first difference between a directory of a manifest and that of the shards.
 func (c *simulatedClient) compareDirectory(ctx context.Context, node *sealedtree.Node, inode uint64) error {
-	stored, err := node.ListEntries(ctx)
+	var stored []*namespacepb.DirectoryEntry
+	err := node.VisitEntries(ctx, func(page []*namespacepb.DirectoryEntry) error {
+		stored = append(stored, page...)
+		return nil
+	})
 	if err != nil {
 		return err
 	}

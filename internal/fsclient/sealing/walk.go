@@ -3,18 +3,20 @@ package sealing
 import (
 	"context"
 	"errors"
-	"path"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/sealedtree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // walk is one pass over a tree. Its functions are called concurrently.
 type walk struct {
 	// enter precedes the listing of a directory. It returns the inode's state, or nil to skip the inode.
-	enter func(ctx context.Context, path string, state *namespacepb.InodeState) (*namespacepb.InodeState, error)
+	enter func(
+		ctx context.Context, path *treeclient.Path, state *namespacepb.InodeState,
+	) (*namespacepb.InodeState, error)
 	// leave, if not nil, follows the inodes below entry.
 	leave func(ctx context.Context, entry *namespacepb.ManifestEntry) error
 	// manifest is nil unless the walk writes one. Such a walk skips nothing.
@@ -22,7 +24,7 @@ type walk struct {
 }
 
 func (s Sealer) walkTree(
-	ctx context.Context, inodePath string, state *namespacepb.InodeState, w *walk,
+	ctx context.Context, inodePath *treeclient.Path, state *namespacepb.InodeState, w *walk,
 ) (*namespacepb.ManifestEntry, error) {
 	state, err := w.enter(ctx, inodePath, state)
 	if err != nil || state == nil {
@@ -43,39 +45,45 @@ func (s Sealer) walkTree(
 }
 
 func (s Sealer) walkChildren(
-	ctx context.Context, directoryPath string, directory uint64, w *walk,
-) (pages []*namespacepb.ManifestPage, _ error) {
-	for afterName := []byte(nil); ; {
-		listing, err := s.Cluster.ReadDirectory(ctx,
-			&namespacepb.ReadDirectoryRequest{Directory: directory, AfterName: afterName, WithStates: true})
-		if err != nil {
-			return nil, err
-		}
-		names, entries := make([][]byte, len(listing.Entries)), make([]*namespacepb.ManifestEntry, len(listing.Entries))
-		err = s.Pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
-			for index, child := range listing.Entries {
-				if names[index] = child.Name; child.State == nil && w.manifest != nil {
-					return syscall.ESTALE
-				} else if child.State != nil {
-					childPath := path.Join(directoryPath, string(child.Name))
-					group.Go(func() (err error) {
-						entries[index], err = s.walkTree(ctx, childPath, child.State, w)
-						return err
-					})
-				}
+	ctx context.Context, directoryPath *treeclient.Path, directory uint64, w *walk,
+) (pages []*namespacepb.ManifestPage, err error) {
+	request := &namespacepb.ReadDirectoryRequest{Directory: directory, WithStates: true}
+	err = treeclient.PageWalk[*namespacepb.DirectoryEntry, *namespacepb.ManifestEntry]{
+		Pool: s.Pool, Path: directoryPath,
+		ReadPage: func(ctx context.Context, maxCount int) ([]*namespacepb.DirectoryEntry, bool, error) {
+			request.Limit = uint32(maxCount)
+			listing, err := s.Cluster.ReadDirectory(ctx, request.CloneVT())
+			if err == nil && !listing.End {
+				request.AfterName = listing.Entries[len(listing.Entries)-1].Name
 			}
-			return nil
-		})
-		if err == nil && w.manifest != nil {
-			var written []*namespacepb.ManifestPage
-			written, err = w.manifest.WriteEntries(ctx, names, entries)
+			return listing.GetEntries(), listing.GetEnd(), err
+		},
+		VisitEntry: func(ctx context.Context, child *namespacepb.DirectoryEntry) (*namespacepb.ManifestEntry, error) {
+			switch {
+			case child.State != nil:
+				return s.walkTree(ctx, directoryPath.JoinName(string(child.Name)), child.State, w)
+			case w.manifest != nil:
+				return nil, syscall.ESTALE
+			default:
+				return nil, nil
+			}
+		},
+		FinishPage: func(
+			ctx context.Context, children []*namespacepb.DirectoryEntry, entries []*namespacepb.ManifestEntry,
+		) error {
+			if w.manifest == nil {
+				return nil
+			}
+			names := make([][]byte, len(children))
+			for index, child := range children {
+				names[index] = child.Name
+			}
+			written, err := w.manifest.WriteEntries(ctx, names, entries)
 			pages = append(pages, written...)
-		}
-		if err != nil || listing.End {
-			return pages, err
-		}
-		afterName = names[len(names)-1]
-	}
+			return err
+		},
+	}.VisitPages(ctx)
+	return pages, err
 }
 
 func (s Sealer) visitPartitions(

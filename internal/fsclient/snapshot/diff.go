@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"io/fs"
-	"path"
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
@@ -22,22 +22,24 @@ type Change struct {
 // CompareTrees reports the differences at and below relativePath, depth first and in name order.
 // It fails at a directory whose stored permissions do not let caller list it.
 func (s *Store) CompareTrees(
-	ctx context.Context, caller *namespacepb.Caller, relativePath string, older, newer *snapshotpb.Entry,
+	ctx context.Context, caller *namespacepb.Caller, relativePath *treeclient.Path, older, newer *snapshotpb.Entry,
 	report func(Change) error,
 ) error {
 	if kind := classifyChange(older, newer); kind != "" {
-		if err := report(Change{Kind: kind, Path: relativePath}); err != nil {
+		if err := report(Change{Kind: kind, Path: relativePath.String()}); err != nil {
 			return err
 		}
 	}
 	if err := cmp.Or(checkListable(caller, older), checkListable(caller, newer)); err != nil {
-		return &fs.PathError{Op: "compare", Path: relativePath, Err: err}
+		return &fs.PathError{Op: "compare", Path: relativePath.String(), Err: err}
 	}
-	return snapshottree.CompareDirectories(ctx, s.ReadNode, s.ReadNode, older, newer,
-		func(oldChild, newChild *snapshotpb.Entry) error {
-			childPath := path.Join(relativePath, string(cmp.Or(oldChild, newChild).Name))
-			return s.CompareTrees(ctx, caller, childPath, oldChild, newChild, report)
-		})
+	return relativePath.Descend(func() error {
+		return snapshottree.CompareDirectories(ctx, s.ReadNode, s.ReadNode, older, newer,
+			func(oldChild, newChild *snapshotpb.Entry) error {
+				childPath := relativePath.JoinName(string(cmp.Or(oldChild, newChild).Name))
+				return s.CompareTrees(ctx, caller, childPath, oldChild, newChild, report)
+			})
+	})
 }
 
 func checkListable(caller *namespacepb.Caller, entry *snapshotpb.Entry) error {

@@ -10,14 +10,15 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
 const (
 	exportParallelism = 32
-	// exportBatchLength is the number of a directory's entries that are exported concurrently.
-	exportBatchLength = 1024
+	// progressInterval is the number of inodes between two reports.
+	progressInterval = 1024
 )
 
 // Export is a tree whose blocks are stored, but which only the pin of its cut protects.
@@ -58,14 +59,14 @@ func (s *Store) ExportTree(
 			uploads.Go(func() error { return s.core.Blocks.Put(ctx, hash, data, epoch) })
 			return context.Cause(ctx)
 		}
-		return e.exportInode(ctx, root)
+		return e.exportInode(ctx, nil, root)
 	})
 	publication := &snapshotpb.Publication{Snapshot: e.snapshot, Project: root.Project, Epoch: uint64(epoch)}
 	return &Export{directory: directory, publication: publication}, err
 }
 
 // exportInode completes inode.Entry.
-func (e *exporter) exportInode(ctx context.Context, inode *snapshotpb.CutInode) error {
+func (e *exporter) exportInode(ctx context.Context, path *treeclient.Path, inode *snapshotpb.CutInode) error {
 	if inode.Entry.Mode == 0 {
 		remote, err := e.cut.readInode(ctx, inode.Inode)
 		if err != nil {
@@ -80,7 +81,7 @@ func (e *exporter) exportInode(ctx context.Context, inode *snapshotpb.CutInode) 
 	case err != nil:
 		return err
 	case inode.Entry.IsDirectory():
-		return e.exportDirectory(ctx, inode)
+		return e.exportDirectory(ctx, path, inode)
 	case inode.Entry.IsRegularFile():
 		return e.exportExtents(ctx, inode)
 	}
@@ -100,7 +101,7 @@ func (e *exporter) countInode(inode *snapshotpb.CutInode) {
 	if index, isListed := slices.BinarySearch(totals.Projects, inode.Project); !isListed {
 		totals.Projects = slices.Insert(totals.Projects, index, inode.Project)
 	}
-	if count := totals.FileCount + totals.DirectoryCount; e.reportProgress != nil && count%exportBatchLength == 0 {
+	if count := totals.FileCount + totals.DirectoryCount; e.reportProgress != nil && count%progressInterval == 0 {
 		e.reportProgress(count)
 	}
 }
@@ -156,7 +157,7 @@ type partitionListing struct {
 	isAtLastPage bool
 }
 
-func (e *exporter) exportDirectory(ctx context.Context, directory *snapshotpb.CutInode) error {
+func (e *exporter) exportDirectory(ctx context.Context, path *treeclient.Path, directory *snapshotpb.CutInode) error {
 	listings := []*partitionListing{{inode: directory.Inode}}
 	for _, number := range directory.Partitions {
 		partition, err := e.cut.readInode(ctx, number)
@@ -167,20 +168,23 @@ func (e *exporter) exportDirectory(ctx context.Context, directory *snapshotpb.Cu
 		listings = append(listings, &partitionListing{inode: number})
 	}
 	builder := snapshottree.Entries.NewBuilder(e.writeBlock)
-	for {
-		batch, err := e.exportBatch(ctx, listings)
-		if err != nil {
-			return err
-		}
-		for _, child := range batch {
-			if err := builder.AddItems(child.Entry); err != nil {
-				return err
-			}
-		}
-		if len(batch) < exportBatchLength {
-			return builder.FinishList(directory.Entry)
-		}
+	err := treeclient.PageWalk[*snapshotpb.CutInode, *snapshotpb.Entry]{
+		Pool: e.pool, Path: path,
+		ReadPage: func(ctx context.Context, maxCount int) ([]*snapshotpb.CutInode, bool, error) {
+			return e.readChildren(ctx, listings, maxCount)
+		},
+		VisitEntry: func(ctx context.Context, child *snapshotpb.CutInode) (*snapshotpb.Entry, error) {
+			err := e.exportInode(ctx, path.JoinName(string(child.Entry.Name)), child)
+			return child.Entry, err
+		},
+		FinishPage: func(_ context.Context, _ []*snapshotpb.CutInode, entries []*snapshotpb.Entry) error {
+			return builder.AddItems(entries...)
+		},
+	}.VisitPages(ctx)
+	if err != nil {
+		return err
 	}
+	return builder.FinishList(directory.Entry)
 }
 
 // mergeMtime ignores a partitionNs of 0, which means that no entry of the partition has changed.
@@ -191,32 +195,33 @@ func mergeMtime(directoryNs, partitionNs int64) int64 {
 	return max(directoryNs, partitionNs)
 }
 
-// exportBatch exports the next entries of a directory, except the incomplete copies of clone and restore.
-func (e *exporter) exportBatch(
-	ctx context.Context, listings []*partitionListing,
-) (batch []*snapshotpb.CutInode, err error) {
-	err = e.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
-		for len(batch) < exportBatchLength {
-			child, err := e.readNextChild(ctx, listings)
-			if child == nil {
-				return err
-			}
-			if !namespacepb.IsTemporaryName(child.Entry.Name) {
-				batch = append(batch, child)
-				group.Go(func() error { return e.exportInode(ctx, child) })
-			}
+// readChildren returns the next entries of a directory, except the incomplete copies of clone and restore.
+func (e *exporter) readChildren(
+	ctx context.Context, listings []*partitionListing, maxCount int,
+) (children []*snapshotpb.CutInode, isLast bool, _ error) {
+	for len(children) < maxCount {
+		child, err := e.readNextChild(ctx, listings, maxCount)
+		if child == nil {
+			return children, true, err
 		}
-		return nil
-	})
-	return batch, err
+		if !namespacepb.IsTemporaryName(child.Entry.Name) {
+			children = append(children, child)
+		}
+	}
+	return children, false, nil
 }
 
 // readNextChild returns the unread entry with the lowest name, or nil.
-func (e *exporter) readNextChild(ctx context.Context, listings []*partitionListing) (*snapshotpb.CutInode, error) {
+func (e *exporter) readNextChild(
+	ctx context.Context, listings []*partitionListing, pageLimit int,
+) (*snapshotpb.CutInode, error) {
 	var lowest *partitionListing
 	for _, listing := range listings {
 		if len(listing.unread) == 0 && !listing.isAtLastPage {
 			request := &namespacepb.ReadDirectoryRequest{Directory: listing.inode, AfterName: listing.lastName}
+			if pageLimit < namespacepb.MaxPageEntries {
+				request.Limit = uint32(pageLimit)
+			}
 			page, err := e.cut.readSubject(ctx, listing.inode, &snapshotpb.ReadCutRequest{
 				Subject: &snapshotpb.ReadCutRequest_Directory{Directory: request},
 			})

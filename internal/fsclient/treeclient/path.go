@@ -1,6 +1,8 @@
 package treeclient
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -12,13 +14,23 @@ import (
 type Path struct {
 	parent *Path
 	name   string
+	depth  int
 }
 
 // NewPath returns the path root, as the caller has written it.
 func NewPath(root string) *Path { return &Path{name: root} }
 
 // JoinName returns the path of an entry in p.
-func (p *Path) JoinName(name string) *Path { return &Path{parent: p, name: name} }
+func (p *Path) JoinName(name string) *Path {
+	return &Path{parent: p, name: name, depth: p.getDepth() + 1}
+}
+
+func (p *Path) getDepth() int {
+	if p == nil {
+		return 0
+	}
+	return p.depth
+}
 
 // String builds the path. A caller must not keep the result while it visits the entries below.
 func (p *Path) String() string {
@@ -34,10 +46,10 @@ func (p *Path) String() string {
 	return pathname.Clean(strings.Join(names, "/"))
 }
 
-// WrapError is WrapPathError that builds the path only after a failure.
+// WrapError is WrapPathError that builds the path only if err lacks one.
 func (p *Path) WrapError(operation string, err error) error {
-	if err == nil {
-		return nil
+	if _, hasPath := errors.AsType[*fs.PathError](err); err == nil || hasPath {
+		return err
 	}
 	return WrapPathError(operation, p.String(), err)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"path"
 	"slices"
 	"syscall"
@@ -43,17 +42,16 @@ type DirectoryReader struct {
 	// Unread has the entries of the latest page that File.ReadDir has not returned.
 	Unread  []Node
 	IsAtEnd bool
-	// NeedsAllEntries makes the first page the only one.
-	NeedsAllEntries bool
 	// IsSearchable is the user's execute permission as of the first page.
 	IsSearchable bool
 }
 
-func (r *DirectoryReader) fetchPage(ctx context.Context) (metaclient.DirectoryPage, error) {
+func (r *DirectoryReader) fetchPage(ctx context.Context, maxCount int) (metaclient.DirectoryPage, error) {
 	c := r.Client
 	if r.listing == nil {
 		page, err := c.Meta.ReadDirectory(ctx, &namespacepb.ReadDirectoryRequest{
 			Directory: uint64(r.Directory), WithStates: true, Caller: c.Caller,
+			Limit: uint32(min(maxCount, namespacepb.MaxPageEntries)),
 		})
 		if err != nil {
 			return page, err
@@ -66,18 +64,20 @@ func (r *DirectoryReader) fetchPage(ctx context.Context) (metaclient.DirectoryPa
 			return page, err
 		}
 	}
-	minCount := namespacepb.MaxPageEntries
-	if r.NeedsAllEntries {
-		minCount = math.MaxInt
-	}
-	return c.Meta.ReadListedStates(ctx, r.listing, r.nextIndex, minCount)
+	return c.Meta.ReadListedStates(ctx, r.listing, r.nextIndex, maxCount)
 }
 
 // ReadPage returns the next entries. All pages together have each concurrent rename entirely or not at all.
 func (r *DirectoryReader) ReadPage(ctx context.Context) ([]Node, error) {
-	page, err := r.fetchPage(ctx)
+	nodes, _, err := r.ReadLimitedPage(ctx, namespacepb.MaxPageEntries)
+	return nodes, err
+}
+
+// ReadLimitedPage is ReadPage for at most maxCount entries.
+func (r *DirectoryReader) ReadLimitedPage(ctx context.Context, maxCount int) (_ []Node, isLast bool, _ error) {
+	page, err := r.fetchPage(ctx, maxCount)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	nodes := make([]Node, 0, len(page.Entries))
 	for _, listed := range page.Entries {
@@ -88,13 +88,22 @@ func (r *DirectoryReader) ReadPage(ctx context.Context) ([]Node, error) {
 			if state, err = r.Client.LookupEntry(ctx, entry); errors.Is(err, syscall.ENOENT) {
 				continue
 			} else if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 		}
 		nodes = append(nodes, Node{Path: r.Path.JoinName(entry.Name), Entry: entry, State: state})
 	}
 	r.IsAtEnd, r.nextIndex = page.End, r.nextIndex+len(page.Entries)
-	return nodes, nil
+	return nodes, r.IsAtEnd, nil
+}
+
+// ReadSearchablePage is ReadLimitedPage that also needs the user's execute permission, unless the directory is empty.
+func (r *DirectoryReader) ReadSearchablePage(ctx context.Context, maxCount int) (_ []Node, isLast bool, _ error) {
+	nodes, isLast, err := r.ReadLimitedPage(ctx, maxCount)
+	if len(nodes) > 0 && !r.IsSearchable {
+		return nil, false, syscall.EACCES
+	}
+	return nodes, isLast, err
 }
 
 // Walk is one parallel operation on a tree. It works by inode, so a rename
@@ -120,21 +129,11 @@ func (w *Walk) VisitChildren(
 	if err := w.Client.CheckAccess(node.State, namespacepb.AccessExecute); err != nil {
 		return err
 	}
-	reader := &DirectoryReader{
-		Client: w.Client, Path: node.Path, Directory: node.State.GetInode(), NeedsAllEntries: true,
-	}
-	return w.Pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
-		for !reader.IsAtEnd {
-			children, err := reader.ReadPage(ctx)
-			if err != nil {
-				return err
-			}
-			for _, child := range children {
-				group.Go(func() error { return visit(ctx, child) })
-			}
-		}
-		return nil
-	})
+	reader := &DirectoryReader{Client: w.Client, Path: node.Path, Directory: node.State.GetInode()}
+	return PageWalk[Node, struct{}]{
+		Pool: w.Pool, Path: node.Path, ReadPage: reader.ReadLimitedPage,
+		VisitEntry: func(ctx context.Context, child Node) (struct{}, error) { return struct{}{}, visit(ctx, child) },
+	}.VisitPages(ctx)
 }
 
 // RetryWhileReclaimed calls use with the state of node. A listing does not protect the versions that it

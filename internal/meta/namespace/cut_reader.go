@@ -81,7 +81,7 @@ func (c *CutReader) Read(request *snapshotpb.ReadCutRequest) (*snapshotpb.ReadCu
 		inode, err := c.readInode(ids.Inode(subject.Inode))
 		return &snapshotpb.ReadCutResponse{Inodes: []*snapshotpb.CutInode{inode}}, err
 	case *snapshotpb.ReadCutRequest_Directory:
-		return c.readDirectory(ids.Inode(subject.Directory.GetDirectory()), subject.Directory.GetAfterName())
+		return c.readDirectory(subject.Directory)
 	case *snapshotpb.ReadCutRequest_Xattrs:
 		return c.readXattrs(ids.Inode(subject.Xattrs.GetInode()), subject.Xattrs.GetName())
 	case *snapshotpb.ReadCutRequest_Extents:
@@ -136,7 +136,9 @@ func (c *CutReader) readXattrs(number ids.Inode, afterName []byte) (*snapshotpb.
 	})
 }
 
-func (c *CutReader) readDirectory(directory ids.Inode, afterName []byte) (*snapshotpb.ReadCutResponse, error) {
+// readDirectory bounds a page by its bytes, and by request.Limit unless that is 0.
+func (c *CutReader) readDirectory(request *namespacepb.ReadDirectoryRequest) (*snapshotpb.ReadCutResponse, error) {
+	directory, afterName, limit := ids.Inode(request.GetDirectory()), request.GetAfterName(), int(request.GetLimit())
 	page, pageBytes := new(snapshotpb.ReadCutResponse), 0
 	names := c.reader.makeInodeKey(tableEntry, directory).getRangeAfter(afterName)
 	return page, scanRecords(c.reader.database, names, func(k key, stored *shardpb.EntryRecord) (err error) {
@@ -145,7 +147,7 @@ func (c *CutReader) readDirectory(directory ids.Inode, afterName []byte) (*snaps
 		if target == nil {
 			return nil
 		}
-		if page.HasMore = pageBytes >= cutPageBytes; page.HasMore {
+		if page.HasMore = pageBytes >= cutPageBytes || limit > 0 && len(page.Inodes) == limit; page.HasMore {
 			return errStopScan
 		}
 		inode := &snapshotpb.CutInode{Inode: target.Inode, Entry: new(snapshotpb.Entry)}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"syscall"
 
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
@@ -52,19 +53,15 @@ func (d clusterDirectory) describeState(ctx context.Context, name string, state 
 }
 
 func (d clusterDirectory) listEntries(ctx context.Context, visit func(string, func() (entry, error))) error {
-	for reader := (&treeclient.DirectoryReader{Client: d.client, Directory: d.inode}); !reader.IsAtEnd; {
-		nodes, err := reader.ReadPage(ctx)
-		if err != nil {
-			return err
-		}
-		if !reader.IsSearchable {
-			return syscall.EACCES
-		}
-		for _, node := range nodes {
+	reader := &treeclient.DirectoryReader{Client: d.client, Directory: d.inode}
+	return treeclient.PageWalk[treeclient.Node, struct{}]{
+		Pool: forkjoin.NewPool(1), ReadPage: reader.ReadSearchablePage,
+		VisitEntry: func(_ context.Context, node treeclient.Node) (struct{}, error) {
+			// The description can outlast the listing, and so uses the caller's context.
 			visit(node.Entry.Name, func() (entry, error) { return d.describeState(ctx, node.Entry.Name, node.State) })
-		}
-	}
-	return nil
+			return struct{}{}, nil
+		},
+	}.VisitPages(ctx)
 }
 
 func (d clusterDirectory) lookUpEntry(ctx context.Context, name string) (entry, error) {

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -23,12 +23,12 @@ type localDirectory struct {
 	file *os.File
 	// root is the directory that the user has named, and relativePath leads from there to this one.
 	root         *os.File
-	relativePath string
+	relativePath *treeclient.Path
 }
 
 func openLocalDirectory(directoryPath string) (localDirectory, error) {
 	file, err := os.OpenFile(directoryPath, unix.O_PATH|unix.O_DIRECTORY, 0)
-	return localDirectory{file: file, root: file, relativePath: "."}, err
+	return localDirectory{file: file, root: file, relativePath: treeclient.NewPath(".")}, err
 }
 
 func (d localDirectory) Close() error       { return d.file.Close() }
@@ -136,7 +136,7 @@ func (d localDirectory) readXattrs(_ context.Context, existing entry) (xattrs, e
 
 func (d localDirectory) openDirectory(_ context.Context, existing entry) (directory, error) {
 	file, err := d.openWithoutAccessTime(existing, unix.O_PATH|unix.O_DIRECTORY)
-	return localDirectory{file, d.root, path.Join(d.relativePath, existing.name)}, err
+	return localDirectory{file, d.root, d.relativePath.JoinName(existing.name)}, err
 }
 
 // localFile is a sourceFile.
@@ -281,7 +281,7 @@ func (d localDirectory) changeMode(name string, mode uint32) error {
 }
 
 func (d localDirectory) describeLinkTarget(existing entry) string {
-	return path.Join(d.relativePath, existing.name)
+	return d.relativePath.JoinName(existing.name).String()
 }
 
 func (d localDirectory) replaceWithLink(ctx context.Context, target string, expected entry, run changeRunner) error {

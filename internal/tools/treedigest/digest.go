@@ -12,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 )
 
 const parallelism = 16
@@ -20,11 +21,13 @@ const parallelism = 16
 type Node interface {
 	getName() string
 	getType() fs.FileMode
-	// listChildren sorts by the bytes of the names.
-	listChildren(ctx context.Context) ([]Node, error)
+	// listChildren returns a function whose pages are sorted by the bytes of the names.
+	listChildren() pageReader
 	readLink(ctx context.Context) (string, error)
 	openFile(ctx context.Context) (io.ReadCloser, error)
 }
+
+type pageReader = func(ctx context.Context, maxCount int) (_ []Node, isLast bool, _ error)
 
 type digester struct {
 	pool        *forkjoin.Pool
@@ -83,22 +86,13 @@ func (d digester) writeFile(ctx context.Context, hasher *blake3.Hasher, node Nod
 }
 
 func (d digester) writeChildren(ctx context.Context, hasher *blake3.Hasher, directory Node) error {
-	children, err := directory.listChildren(ctx)
-	if err != nil {
-		return err
-	}
-	digests := make([]block.Hash, len(children))
-	err = d.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
-		for index, child := range children {
-			group.Go(func() (err error) {
-				digests[index], err = d.hashNode(ctx, child)
-				return err
-			})
-		}
-		return nil
-	})
-	for index, child := range children {
-		_, _ = hasher.Write(slices.Concat([]byte(child.getName()), []byte{0}, digests[index][:]))
-	}
-	return err
+	return treeclient.PageWalk[Node, block.Hash]{
+		Pool: d.pool, ReadPage: directory.listChildren(), VisitEntry: d.hashNode,
+		FinishPage: func(_ context.Context, children []Node, digests []block.Hash) error {
+			for index, child := range children {
+				_, _ = hasher.Write(slices.Concat([]byte(child.getName()), []byte{0}, digests[index][:]))
+			}
+			return nil
+		},
+	}.VisitPages(ctx)
 }

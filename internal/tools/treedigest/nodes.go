@@ -14,57 +14,45 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
-// pathNode is in the live tree of cluster, or is local if cluster is nil.
-type pathNode struct {
-	cluster *client.Client
-	path    string
-	entry   fs.DirEntry
-}
-
 // FindPath returns the node at a path of cluster, or at a local path if cluster is nil. It follows symbolic links.
-func FindPath(ctx context.Context, cluster *client.Client, path string) (_ Node, err error) {
-	var info fs.FileInfo
+func FindPath(ctx context.Context, cluster *client.Client, path string) (Node, error) {
 	if cluster == nil {
-		info, err = os.Stat(path)
-	} else {
-		info, err = cluster.Stat(ctx, path)
+		info, err := os.Stat(path)
+		return localNode{path, fs.FileInfoToDirEntry(info)}, err
 	}
-	return pathNode{cluster, path, fs.FileInfoToDirEntry(info)}, err
+	tree := clientcore.GetTree(cluster)
+	state, err := tree.ResolvePath(ctx, path, treeclient.FollowLink)
+	root := clusterNode{tree, treeclient.Node{Path: treeclient.NewPath(path), State: state}}
+	return root, root.Path.WrapError("stat", err)
 }
 
-func (n pathNode) getName() string { return n.entry.Name() }
-
-func (n pathNode) getType() fs.FileMode { return n.entry.Type() }
-
-func (n pathNode) listChildren(ctx context.Context) (children []Node, err error) {
-	var entries []fs.DirEntry
-	if n.cluster == nil {
-		entries, err = os.ReadDir(n.path)
-	} else {
-		entries, err = n.cluster.ReadDir(ctx, n.path)
-	}
-	for _, entry := range entries {
-		children = append(children, pathNode{n.cluster, n.path + "/" + entry.Name(), entry})
-	}
-	return children, err
+type localNode struct {
+	path  string
+	entry fs.DirEntry
 }
 
-func (n pathNode) readLink(ctx context.Context) (string, error) {
-	if n.cluster == nil {
-		return os.Readlink(n.path)
+func (n localNode) getName() string { return n.entry.Name() }
+
+func (n localNode) getType() fs.FileMode { return n.entry.Type() }
+
+// listChildren keeps all names, because a local directory is not sorted.
+func (n localNode) listChildren() pageReader {
+	unread, err := os.ReadDir(n.path)
+	return func(_ context.Context, maxCount int) (children []Node, isLast bool, _ error) {
+		for ; len(unread) > 0 && len(children) < maxCount; unread = unread[1:] {
+			children = append(children, localNode{n.path + "/" + unread[0].Name(), unread[0]})
+		}
+		return children, len(unread) == 0, err
 	}
-	return n.cluster.Readlink(ctx, n.path)
 }
 
-func (n pathNode) openFile(ctx context.Context) (io.ReadCloser, error) {
-	if n.cluster == nil {
-		return os.Open(n.path)
-	}
-	return n.cluster.Open(ctx, n.path)
-}
+func (n localNode) readLink(context.Context) (string, error) { return os.Readlink(n.path) }
+
+func (n localNode) openFile(context.Context) (io.ReadCloser, error) { return os.Open(n.path) }
 
 type snapshotNode struct {
 	readNode snapshottree.NodeReader
@@ -90,8 +78,10 @@ func FindSnapshot(
 
 func (n snapshotNode) getName() string { return string(n.entry.Name) }
 
-func (n snapshotNode) getType() fs.FileMode {
-	switch n.entry.Mode & syscall.S_IFMT {
+func (n snapshotNode) getType() fs.FileMode { return convertType(n.entry.Mode) }
+
+func convertType(mode uint32) fs.FileMode {
+	switch mode & syscall.S_IFMT {
 	case syscall.S_IFREG:
 		return 0
 	case syscall.S_IFDIR:
@@ -102,14 +92,21 @@ func (n snapshotNode) getType() fs.FileMode {
 	return fs.ModeIrregular
 }
 
-func (n snapshotNode) listChildren(ctx context.Context) (children []Node, _ error) {
-	for entry, err := range snapshottree.Entries.ReadItems(ctx, n.readNode, n.entry, nil) {
-		if err != nil {
-			return nil, err
+func (n snapshotNode) listChildren() pageReader {
+	var nextName []byte
+	return func(ctx context.Context, maxCount int) (children []Node, isLast bool, _ error) {
+		for entry, err := range snapshottree.Entries.ReadItems(ctx, n.readNode, n.entry, nextName) {
+			if err != nil {
+				return nil, false, err
+			}
+			if len(children) == maxCount {
+				nextName = entry.Name
+				return children, false, nil
+			}
+			children = append(children, snapshotNode{n.readNode, n.blocks, entry})
 		}
-		children = append(children, snapshotNode{n.readNode, n.blocks, entry})
+		return children, true, nil
 	}
-	return children, nil
 }
 
 func (n snapshotNode) readLink(context.Context) (string, error) {

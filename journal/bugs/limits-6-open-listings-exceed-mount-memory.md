@@ -1,0 +1,16 @@
+# limits-6: open listings took the mount beyond its memory limit
+
+**Found by:** an independent model.
+
+**Symptom:** 240 open listings of a directory with 500,000 names got a mount of 1 GiB killed.
+
+**Cause:** Each handle copied the shared slice of entries, to prepend `.` and `..`. By reading, each also had its own slice if the
+directory changed between the listings, and its own entries in a sealed tree.
+
+**Fix:** The dots are separate. The handles' distinct slices have a bound, beyond which a listing is packed, and so shares its unchanged
+pages. A large sealed directory is packed while it is read. Near the memory limit, a further packed listing fails with `ENOMEM`.
+The reproduction's peak is 191 MiB.
+
+**Cost:** Beyond the bound, each listing compresses its entries once.
+
+**Test:** `TestOpenListingsShareTheirMemory`.
