@@ -29,5 +29,8 @@ An independent model found the first three. The differential test for them found
 ## A writeback undid a truncation
 
 - **Cause.** The kernel cuts a writeback at its own size, which is still the old one during an `open` with `O_TRUNC`, and in a sibling inode. The file grew back.
-- **Fix.** While a truncation is pending, the mount cuts the writeback. `TestTruncationDropsTheStoresOfASibling` has the case of a sibling.
+- **Fix.** While a truncation is pending, the mount cuts the writeback.
+- **Siblings had three more faults.** `ftruncate` returned before their pages were evicted, so they still read the removed bytes. A later extension let their writeback restore
+  those bytes. And the truncation of a dirty working copy did not mark their pages at all, because its recorded size was already the new one. The removed range is now repaired like a write.
+  `TestTruncationDropsTheStoresOfASibling` has these cases.
 - **Open, by reading.** `O_TRUNC` does not hold the lock of the inode. If another process extends the file before that `open` returns, such a writeback can still fill the hole before its bytes.

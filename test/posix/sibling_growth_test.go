@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -84,10 +85,24 @@ mapping.flush()
 send_line("%d %d" % (unread_count, count_missing_bytes(os.open(remote_path, os.O_RDONLY))))`
 
 func TestTruncationDropsTheStoresOfASibling(t *testing.T) {
-	require.Equal(t, "M", runMappedWorkers(t, newFixture(t, startCluster(t)), "file", `
+	f := newFixture(t, startCluster(t))
+	for index, preparation := range []string{"", `write_page(writer, 1, "W"); mapping[page_bytes]`} {
+		truncation := `
 mapped_descriptor, writer = open_file(), open_file()
 mapping = mmap.mmap(mapped_descriptor, 0)
-mapping[0] = mapping[2 * page_bytes] = ord("M")
-os.ftruncate(writer, page_bytes)
-report_call(os.fsync, mapped_descriptor)`))
+mapping[0] = ord("M")
+` + preparation + `
+mapping[2 * page_bytes] = ord("M")
+os.ftruncate(writer, page_bytes)`
+		require.Equal(t, "M", runMappedWorkers(t, f, fmt.Sprint("cut", index), truncation+`
+assert os.pread(mapped_descriptor, 1, 2 * page_bytes) == b""
+report_call(os.fsync, mapped_descriptor)`), preparation)
+		// The extension races with the eviction of the sibling's pages.
+		for round := range 5 {
+			require.Equal(t, "MS\x00", runMappedWorkers(t, f, fmt.Sprint("extended", index, round), truncation+`
+os.ftruncate(writer, 3 * page_bytes)
+mapping[page_bytes] = ord("S")
+report_call(os.fsync, mapped_descriptor)`), preparation)
+		}
+	}
 }

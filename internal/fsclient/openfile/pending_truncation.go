@@ -24,7 +24,7 @@ type pendingTruncation struct {
 
 // beginTruncation must precede each edit c through requestView, and finish follow it. It records one that shortens w.
 func (w *workingCopy) beginTruncation(c change, requestView *View) (finish func()) {
-	if !c.isTruncation || c.offset >= w.writer.GetStatus().Size {
+	if !c.isTruncation || c.offset >= c.truncatedSize {
 		return func() {}
 	}
 	f := w.file
