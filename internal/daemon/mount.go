@@ -103,6 +103,7 @@ func RunMount(ctx context.Context, file *config.File, options MountOptions) erro
 			IsPathImmutable:   options.IsPathImmutable,
 			Subdirectory:      file.Mount.Subdirectory,
 			ReadOnly:          file.Mount.ReadOnly || !p.endpoint.Identity.Scope.AllowsWrites(),
+			Scope:             p.endpoint.Identity.Scope.String(),
 			RootSquash:        file.Mount.RootSquash,
 			AllowOther:        file.Mount.AllowOther,
 			AllowSetID:        file.Mount.AllowSetID,

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/handover"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/mountcall"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
@@ -27,12 +28,12 @@ func newReplaceCommand(t *testing.T, f fixture, path string, flags ...string) *e
 }
 
 // reloadMount replaces the first mount as the systemd unit does, and returns the process id of the successor.
-func reloadMount(t *testing.T, f fixture) (pid int) {
+func reloadMount(t *testing.T, f fixture, flags ...string) (pid int) {
 	socketPath := filepath.Join(t.TempDir(), "notify")
 	socket, err := net.ListenPacket("unixgram", socketPath)
 	require.NoError(t, err)
 	defer socket.Close()
-	command := newReplaceCommand(t, f, f.Mounts[0], "--background")
+	command := newReplaceCommand(t, f, f.Mounts[0], append(flags, "--background")...)
 	command.Env = append(os.Environ(), "NOTIFY_SOCKET="+socketPath)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -325,4 +326,73 @@ func TestFailedReloadLeavesTheMountRunning(t *testing.T) {
 	job.resumeProgram()
 	waitUntil(t, "both processes have exited", func() bool { return hasMountExited(first) && hasMountExited(second) })
 	require.Equal(t, "AAAABB", loadFile(t, f.b+"/output"))
+}
+
+func TestChosenIDsAndNamesDoNotCrashAReloadedMount(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	var status unix.Stat_t
+	require.NoError(t, unix.Stat(f.a, &status))
+	takeover, err := handover.BeginTakeover(status.Dev)
+	require.NoError(t, err)
+	require.NoError(t, unix.Close(takeover.Device))
+	takeover.Close()
+	first, output := takeover.Processes[0], openFile(t, f.a+"/output", os.O_WRONLY|os.O_CREATE)
+	writeString(t, output, "unsaved")
+	reloadMount(t, f)
+
+	directory, id := f.a+"/late", fmt.Sprint(first.FirstID+1)
+	require.NoError(t, os.Mkdir(directory, 0o755))
+	require.ErrorIs(t, unix.Setxattr(directory, mountcall.WritableXattr, []byte(id), 0), unix.EINVAL)
+	require.NoError(t, unix.Setxattr(directory, "user.note", []byte(mountcall.WritableXattr+"\x00"+id), 0))
+	require.ErrorIs(t, unix.Access(directory+"/"+first.AliasPrefix+"1", unix.F_OK), unix.ENOENT)
+	require.NoError(t, output.Close())
+	require.Equal(t, "unsaved", loadFile(t, f.b+"/output"))
+}
+
+func TestReloadKeepsRootSquash(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	require.NoError(t, os.Mkdir(f.b+"/private", 0o700))
+	f.Mounts = []string{t.TempDir()}
+	mount := exec.Command(f.Executable, "mount", "--root-squash", "--config", f.GetAdminConfigPath(), f.Mounts[0])
+	require.NoError(t, mount.Start())
+	t.Cleanup(func() {
+		_ = mount.Process.Signal(unix.SIGINT) // It may have been replaced.
+		assert.NoError(t, mount.Wait())
+	})
+	waitUntil(t, "the mount can be replaced", func() bool {
+		var status unix.Stat_t
+		require.NoError(t, unix.Stat(f.Mounts[0], &status))
+		takeover, err := handover.BeginTakeover(status.Dev)
+		if err == nil {
+			takeover.Close()
+			require.NoError(t, unix.Close(takeover.Device))
+		}
+		return err == nil
+	})
+	reloadMount(t, f, "--root-squash")
+	output, err := newReplaceCommand(t, f, f.Mounts[0], "--background").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "the option RootSquash would change")
+	_, err = os.ReadDir(filepath.Join(f.Mounts[0], filepath.Base(f.b), "private"))
+	require.ErrorIs(t, err, unix.EACCES)
+}
+
+func TestJobOpensFilesAfterAReloadAndAStop(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	var second int
+	runJobAcrossReload(t, f, `log = open("log", O_WRONLY | O_CREAT)`, func() {
+		second = reloadMount(t, f)
+		require.NoError(t, unix.Kill(second, unix.SIGINT))
+		waitUntil(t, "the mount is detached", func() bool {
+			mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(f.Mounts[0]))
+			return err == nil && len(mounts) == 0
+		})
+	},
+		reloadStep{`[close(open(f"output{index}", O_WRONLY | O_CREAT)) for index in range(20)].count(None)`, "20"},
+		reloadStep{`len(listdir("."))`, "21"},
+	)
+	waitUntil(t, "the successor has exited", func() bool { return hasMountExited(second) })
 }

@@ -44,6 +44,11 @@ func (all predecessors) findCreator(id uint64) *handover.Predecessor {
 	return nil
 }
 
+// knowsDirectory reports whether p has a node for id, a directory of the reader. It has those that precede its reload.
+func knowsDirectory(p *handover.Predecessor, id uint64) bool {
+	return p != nil && (id == fuse.FUSE_ROOT_ID || int64(id-p.FirstID) < handover.IDCount)
+}
+
 // getBytes returns the memory of a structure of <linux/fuse.h>.
 func getBytes[Structure any](structure *Structure) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(structure)), unsafe.Sizeof(*structure))
@@ -64,10 +69,11 @@ func (fs *fileSystem) findForeignID(request requestloop.Request) uint64 {
 		return 0
 	case requestloop.OpcodeLookup:
 		for _, p := range fs.predecessors {
-			// A directory can have the hidden name that a predecessor has given it.
-			if bytes.HasPrefix(request[unsafe.Sizeof(*header):], []byte(p.AliasPrefix)) && fs.directoryNodes.get(
-				dentryKey{fs.nodes.get(nodeID(header.NodeId)), getName[fuse.InHeader](request)}) == nil {
-				return p.FirstID
+			// A directory can have the hidden name that a predecessor has given it. Only root has aliases.
+			if header.Uid == 0 && bytes.HasPrefix(request[unsafe.Sizeof(*header):], []byte(p.AliasPrefix)) &&
+				fs.directoryNodes.get(
+					dentryKey{fs.nodes.get(nodeID(header.NodeId)), getName[fuse.InHeader](request)}) == nil {
+				handleID = p.FirstID
 			}
 		}
 	case requestloop.OpcodeReadDir:
@@ -77,14 +83,15 @@ func (fs *fileSystem) findForeignID(request requestloop.Request) uint64 {
 	case requestloop.OpcodeIoctl:
 		handleID = requestloop.GetInput[fuse.IoctlIn](request).Fh
 	case requestloop.OpcodeSetXattr:
-		if _, value, isFound := bytes.Cut(request, []byte(mountcall.WritableXattr+"\x00")); isFound {
+		const nameOffset = unsafe.Sizeof(*header) + 8 // The mount does not request FUSE_SETXATTR_EXT.
+		if value, isFound := bytes.CutPrefix(request[nameOffset:], []byte(mountcall.WritableXattr+"\x00")); isFound {
 			handleID, _ = strconv.ParseUint(string(value), 10, 64) // markCallWritable refuses other values.
 		}
 	}
 	switch {
 	case fs.nodes.get(nodeID(header.NodeId)) == nil:
 		return header.NodeId
-	case fs.predecessors.findCreator(handleID) != nil:
+	case knowsDirectory(fs.predecessors.findCreator(handleID), header.NodeId): // A user can choose that id.
 		return handleID
 	default:
 		return 0

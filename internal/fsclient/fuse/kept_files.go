@@ -124,7 +124,7 @@ func (s *Server) ServeOffer(offer handover.Offer) handover.Answer {
 	if header.Opcode == requestloop.OpcodeInterrupt { // A process that drains its requests may wait for this one.
 		return handover.Answer{IsAccepted: d.recordInterrupt(request) || len(d.computeReply(request)) == 0}
 	}
-	if !d.servingMu.TryRLock() {
+	if s.fs.useCount.Load() == 0 || !d.servingMu.TryRLock() {
 		return handover.Answer{}
 	}
 	defer d.servingMu.RUnlock()

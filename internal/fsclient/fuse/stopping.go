@@ -11,8 +11,9 @@ import (
 // path enters the mount, open files keep working, and a successor can already replace it.
 type stoppableFileSystem struct {
 	*fileSystem
-	// useCount counts the opens in progress and the handles, plus 1 until Server.Stop. Once it is 0, it
-	// stays 0 and unused is closed, so the mount accepts no open after its decision to exit.
+	// useCount counts the opens in progress and the handles, plus 1 until Server.Stop and the exit of all
+	// predecessors. Once it is 0, it stays 0 and unused is closed, so the mount accepts no open after its decision
+	// to exit.
 	useCount atomic.Int64
 	unused   chan struct{}
 }
@@ -91,6 +92,9 @@ func (fs *stoppableFileSystem) admitOpen(open func() fuse.Status) fuse.Status {
 			}
 			return status
 		}
+	}
+	if fs.isReplaced.Load() {
+		return fuse.Status(syscall.ESTALE) // The kernel repeats the path walk, which the successor serves.
 	}
 	return statusNotConnected
 }

@@ -3,10 +3,7 @@ package fuse
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -16,18 +13,6 @@ import (
 )
 
 // This is the successor's side of a reload, which package handover describes.
-
-// listFixedSettings returns what the processes of one connection must agree on.
-func (fs *fileSystem) listFixedSettings() map[string]string {
-	namespace, _ := os.Readlink("/proc/self/ns/pid") // Without /proc, neither process has one.
-	return map[string]string{
-		"the cluster":           fs.client.Control.GetMap().ClusterID(),
-		"the mounted inode":     fmt.Sprint(fs.helperDirectory.node.inode.number),
-		"the mount flags":       strings.Join(buildMountOptions(fs.options).Options, ","),
-		"the PID namespace":     namespace,
-		"the key mount.gateway": fmt.Sprint(fs.options.IsGateway),
-	}
-}
 
 func replaceMount(client *fsclient.Client, options Options) (*Server, error) {
 	mount, device, err := lifecycle.PrepareReplacement(options.Path, options.Logger)
@@ -52,11 +37,8 @@ func replaceMount(client *fsclient.Client, options Options) (*Server, error) {
 // takeOverConnection makes s the reader of the running mount with the st_dev device.
 func (s *Server) takeOverConnection(takeover *handover.Takeover, device uint64) error {
 	fs := s.fs.fileSystem
-	settings := fs.listFixedSettings()
-	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		if running := takeover.Settings[name]; running != settings[name] {
-			return fmt.Errorf("%s would change from %q to %q, which needs a restart", name, running, settings[name])
-		}
+	if err := checkSettings(getRunningSettings(takeover), fs.listFixedSettings()); err != nil {
+		return err
 	}
 	var err error
 	if s.dispatcher, err = adoptConnection(s.fs, takeover); err != nil {

@@ -20,6 +20,7 @@ const callTimeout = 30 * time.Second
 type Predecessor struct {
 	Process
 	client *rpc.Client
+	pid    int
 	// Exited is closed when the connection has ended.
 	Exited chan struct{}
 
@@ -54,8 +55,26 @@ func connect(socketPath string) (_ *Predecessor, device int, _ error) {
 		return nil, 0, err
 	}
 	p := &Predecessor{Exited: make(chan struct{}), interests: make(map[ids.Inode]bool)}
+	if p.pid, err = readPeerPID(connection); err != nil {
+		return nil, 0, errors.Join(err, connection.Close(), unix.Close(device))
+	}
 	p.client = rpc.NewClient(exitDetector{connection, sync.OnceFunc(func() { close(p.Exited) })})
 	return p, device, nil
+}
+
+func readPeerPID(connection *net.UnixConn) (int, error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var peer *unix.Ucred
+	controlErr := raw.Control(func(descriptor uintptr) {
+		peer, err = unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	})
+	if err = errors.Join(controlErr, err); err != nil {
+		return 0, err
+	}
+	return int(peer.Pid), nil
 }
 
 func receiveDescriptor(connection *net.UnixConn) (int, error) {
@@ -173,6 +192,9 @@ func BeginTakeover(device uint64) (*Takeover, error) {
 }
 
 func (t *Takeover) getReader() *Predecessor { return t.Predecessors[len(t.Predecessors)-1] }
+
+// GetReaderPID returns the process that reads the requests until Commit.
+func (t *Takeover) GetReaderPID() int { return t.getReader().pid }
 
 // GetFirstID returns the start of the successor's range of ids.
 func (t *Takeover) GetFirstID() uint64 { return t.getReader().FirstID + IDCount }
