@@ -22,8 +22,8 @@ mount answers `ENOTCONN` for its root, and exits with its last handle, although 
   for each of its readers, and passes on what they have read.
 - **Which files stay.** If every file with a node stayed, a reference that some job always has open would keep the old code running for ever.
   So a file moves once its only handles are plain readers from after the reload.
-- **Databases.** The rules for SQLite's journal, index and dot lock, and for PostgreSQL, span several files, and need them in one table. So the predecessor also takes
-  new names beside a file that was open read-write or locked before the reload. A rule for any such handle would let overlapping jobs keep it running.
+- **Databases.** The rules for SQLite, LMDB, Berkeley DB and PostgreSQL span several files, and need them in one table. Release 0.6.0 took new names beside a file
+  that was open read-write or locked before the reload, which [split closed databases](bugs/pipelines-8-reload-splits-database.md). A directory now moves as a whole.
 - **Unused files.** Only `FORGET` shows that no `O_PATH` descriptor or bind mount remains. The predecessor cannot invalidate its entries, since it does not
   know their present names. It frees all unused dentries instead, at doubling intervals, because that drops the successor's pages of closed files too.
 - **A kill of any process aborts the connection.** The reader does not know which requests a killed predecessor had read before the reload.

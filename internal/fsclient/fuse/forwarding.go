@@ -34,6 +34,19 @@ func (all predecessors) mayKeepFileIn(directory *kernelNode) bool {
 	})
 }
 
+// sortForFile returns the order of the offers for the file number. A process can accept a file because of its directory,
+// so those that may have the file come first. The newest of them has taken it from the others.
+func (all predecessors) sortForFile(number ids.Inode) (sorted predecessors) {
+	for _, p := range all {
+		if p.MayHaveFile(number) {
+			sorted = slices.Insert(sorted, 0, p)
+		} else {
+			sorted = append(sorted, p)
+		}
+	}
+	return sorted
+}
+
 // findCreator returns the predecessor that has created a node or handle, or nil.
 func (all predecessors) findCreator(id uint64) *handover.Predecessor {
 	for _, p := range all {
@@ -187,7 +200,7 @@ func (fs *fileSystem) makeOffer(
 		numbers = append(numbers, directory.inode.number)
 	}
 	header := requestloop.GetInput[fuse.InHeader](offer.Request)
-	for _, p := range candidates {
+	for _, p := range candidates.sortForFile(offer.File) {
 		if p.HasExited() || len(directories) > 0 && !p.IsInterested(numbers...) {
 			continue
 		}
@@ -197,10 +210,19 @@ func (fs *fileSystem) makeOffer(
 			return acceptWithError(header, fs.toStatus(err))
 		}
 		if answer = p.ServeOffer(offer); !answer.IsAccepted {
+			if offer.File != 0 {
+				p.RemoveKeptDirectory(directories[0].inode.number)
+			}
 			continue
 		}
-		if p.AddInterests(numbers[1:]...); len(answer.Reply) >= replyHeaderBytes+len(getBytes(new(fuse.EntryOut))) {
-			p.AddInterests(ids.Inode(requestloop.GetInput[fuse.EntryOut](answer.Reply[replyHeaderBytes:]).Ino))
+		p.AddInterests(numbers[1:]...)
+		if file := getRepliedInode(answer.Reply); file != 0 {
+			p.AddInterests(file)
+			for _, other := range fs.predecessors {
+				if other != p {
+					other.RemoveFile(file)
+				}
+			}
 		}
 		for _, directory := range directories {
 			directory.recordUse(math.MaxUint32) // Only the predecessor knows the references to its files.
@@ -208,6 +230,14 @@ func (fs *fileSystem) makeOffer(
 		break
 	}
 	return answer
+}
+
+// getRepliedInode returns the file for which reply has a node, or 0.
+func getRepliedInode(reply []byte) ids.Inode {
+	if len(reply) < replyHeaderBytes+int(unsafe.Sizeof(fuse.EntryOut{})) {
+		return 0
+	}
+	return ids.Inode(requestloop.GetInput[fuse.EntryOut](reply[replyHeaderBytes:]).Ino)
 }
 
 // completeDotLock follows the MKDIR with header of a dentry key.
@@ -222,7 +252,13 @@ func (fs *fileSystem) completeDotLock(ctx *requestContext, header *fuse.InHeader
 func (fs *fileSystem) offerLookup(
 	header *fuse.InHeader, at dentryKey, state metaclient.State, out *fuse.EntryOut,
 ) (_ fuse.Status, isAccepted bool) {
-	if len(fs.predecessors) == 0 || state.IsDirectory() || fs.inodes.get(state.GetInode()) != nil {
+	if len(fs.predecessors) == 0 || state.IsDirectory() {
+		return fuse.OK, false
+	}
+	// A file of this process may have been renamed or linked into a predecessor's directory.
+	keepsDirectory := func(p *handover.Predecessor) bool { return p.KeepsDirectory(at.parent.inode.number) }
+	if fs.inodes.get(state.GetInode()) != nil && (!slices.ContainsFunc(fs.predecessors, keepsDirectory) ||
+		fs.needsOwnNode(state.GetInode()) || fs.threads.get(threadID(header.Pid)).isRetry()) {
 		return fuse.OK, false
 	}
 	return fs.offerName(header, at, state.GetInode(), out)

@@ -16,57 +16,50 @@ import (
 )
 
 // This is a predecessor's side of a reloaded mount. It accepts the offers for a file while a new node would make a
-// difference to the file's users, and those for the other files of its databases. All other files move to the
-// successor with their next LOOKUP, so that the predecessor can exit although some job always reads them.
+// difference to the file's users, and those for its directories (kept_directories.go). All other files move to
+// the successor with their next LOOKUP, so that the predecessor can exit although some job always reads them.
 
 // keptFiles is the state of those decisions.
 type keptFiles struct {
-	// lastEarlyID is the last id before the reload. A handle up to it is early.
-	lastEarlyID uint64
-	// earlyHandles has their ids by file. It is constant after the reload.
+	// earlyHandles has, by file, the ids of the handles from before the reload. It is constant.
 	earlyHandles map[ids.Inode][]uint64
 
 	mu sync.Mutex
-	// lookupCounts has the accepted LOOKUPs that have no node yet.
+	// lookupCounts has the accepted LOOKUPs that have no node yet, and under 0 the CREATEs.
 	lookupCounts map[ids.Inode]int
+	directories  map[ids.Inode]*keptDirectory
 }
 
 // recordEarlyHandles runs while the reading of requests is paused.
 func (fs *fileSystem) recordEarlyHandles() {
-	kept := &keptFiles{
-		lastEarlyID:  fs.lastID.Load(),
-		earlyHandles: make(map[ids.Inode][]uint64), lookupCounts: make(map[ids.Inode]int),
-	}
+	kept := &keptFiles{earlyHandles: make(map[ids.Inode][]uint64), lookupCounts: make(map[ids.Inode]int)}
 	for id, h := range fs.fileHandles.All {
 		kept.earlyHandles[h.GetInode()] = append(kept.earlyHandles[h.GetInode()], id)
 	}
+	kept.mu.Lock()
+	defer kept.mu.Unlock()
 	fs.kept.Store(kept)
+	kept.directories = fs.findKeptDirectories()
 }
 
 func (fs *fileSystem) hasEarlyHandle(number ids.Inode) bool {
-	return slices.ContainsFunc(fs.kept.Load().earlyHandles[number], func(id uint64) bool {
+	kept := fs.kept.Load()
+	return kept != nil && slices.ContainsFunc(kept.earlyHandles[number], func(id uint64) bool {
 		return fs.fileHandles.get(id) != nil
 	})
 }
 
 // GetInterest implements handover.Mount.
 func (s *Server) GetInterest() handover.Interest {
-	interest := handover.Interest{CoversAllNames: s.fs.files.HasDatabaseServer()}
+	interest := handover.Interest{
+		KeptDirectories: s.fs.kept.Load().listDirectories(), CoversAllNames: s.fs.files.HasDatabaseServer(),
+	}
+	interest.Directories = slices.Clone(interest.KeptDirectories)
 	for number, i := range s.fs.inodes.All {
-		if i.isDirectory() {
-			continue
+		if !i.isDirectory() {
+			interest.Files = append(interest.Files, number)
+			interest.Directories = append(interest.Directories, i.listDirectories()...)
 		}
-		interest.Files = append(interest.Files, number)
-		i.mu.Lock()
-		for _, n := range i.nodes {
-			if parent := n.lastEntry.parent; parent != nil {
-				interest.Directories = append(interest.Directories, parent.inode.number)
-			}
-		}
-		for _, dentry := range i.dentries {
-			interest.Directories = append(interest.Directories, dentry.parent.inode.number)
-		}
-		i.mu.Unlock()
 	}
 	return interest
 }
@@ -80,19 +73,19 @@ func (fs *fileSystem) needsOwnNode(number ids.Inode) bool {
 	i.mu.Lock()
 	dentries := slices.Clone(i.dentries)
 	hasUntrackedUser := slices.ContainsFunc(i.nodes, func(n *kernelNode) bool {
-		return n.view == nil || n.mayBeBound || n.watch != nil || n.lastEntry.isInOverlayLayer()
+		return n.view == nil || n.mayBeBound || n.watch != nil || n.lastEntry.isInOverlayLayer() ||
+			n.mayHaveUpdateOpen()
 	})
 	i.mu.Unlock()
 	return hasUntrackedUser || fs.hasEarlyHandle(number) || !i.file.HasOnlyPlainReaders() ||
 		slices.ContainsFunc(dentries, fs.isCovered)
 }
 
-// mayBeDatabaseFile reports whether thread may use the name at a dentry key for a database of this process: one
-// that was open in that directory before the reload, or one whose name begins that name.
+// mayBeDatabaseFile reports whether thread may use the name at a dentry key for a database of this process, outside
+// its kept directories. An open database whose name begins that name may have been moved there.
 func (fs *fileSystem) mayBeDatabaseFile(thread threadID, at dentryKey) bool {
-	for id, h := range fs.fileHandles.All {
-		if name, isFound := h.FindDatabaseName(at.parent.inode.number); isFound &&
-			(id-fs.firstID <= fs.kept.Load().lastEarlyID-fs.firstID || strings.HasPrefix(at.name, name)) {
+	for _, h := range fs.fileHandles.All {
+		if name, isFound := h.FindDatabaseName(at.parent.inode.number); isFound && strings.HasPrefix(at.name, name) {
 			return true
 		}
 	}
@@ -147,7 +140,13 @@ func (s *Server) ServeOffer(offer handover.Offer) handover.Answer {
 	case opcodeSyncFS:
 		return acceptFailure(fs.syncFileSystem(header))
 	case requestloop.OpcodeCreate:
-		isAccepted = fs.mayBeDatabaseFile(thread, dentryKey{parent, getName[fuse.CreateIn](request)})
+		finish, isAdmitted := fs.admitName(thread, dentryKey{parent, getName[fuse.CreateIn](request)}, 0)
+		if !isAdmitted {
+			return handover.Answer{}
+		}
+		reply := d.computeReply(request)
+		finish(getRepliedInode(reply))
+		return handover.Answer{IsAccepted: true, Reply: reply}
 	case requestloop.OpcodeUnlink:
 		at := dentryKey{parent, getName[fuse.InHeader](request)}
 		isAccepted = fs.hasLookedUp(thread, at) || fs.mayBeDatabaseFile(thread, at)
@@ -184,24 +183,37 @@ func (fs *fileSystem) serveDotLock(header *fuse.InHeader, name string) fuse.Stat
 	return fs.toStatus(serve(ctx, ctx.thread, parent.inode.number, name))
 }
 
-// admitLookup reports whether this process serves the LOOKUP of the file number at a dentry key. If so, the caller
-// must call finish once the file has its node.
-func (fs *fileSystem) admitLookup(thread threadID, at dentryKey, number ids.Inode) (finish func(), isAdmitted bool) {
+// admitName reports whether this process serves the LOOKUP of the file number at a dentry key, or the CREATE if number
+// is 0. If so, the caller must call finish with the file once that has its node.
+func (fs *fileSystem) admitName(thread threadID, at dentryKey, number ids.Inode) (finish func(ids.Inode), _ bool) {
 	kept := fs.kept.Load()
 	kept.mu.Lock()
 	defer kept.mu.Unlock()
-	if kept.lookupCounts[number] == 0 && !fs.needsOwnNode(number) && !fs.mayBeDatabaseFile(thread, at) &&
-		(!fs.threads.get(thread).isRetry() || fs.inodes.get(number) == nil) {
+	finishInDirectory, isInKeptDirectory := fs.admitToDirectoryLocked(kept, at.parent.inode.number)
+	isKeptFile := func() bool {
+		return number != 0 && (kept.lookupCounts[number] > 0 || fs.needsOwnNode(number) ||
+			fs.threads.get(thread).isRetry() && fs.inodes.get(number) != nil)
+	}
+	if !isInKeptDirectory && !isKeptFile() && !fs.mayBeDatabaseFile(thread, at) {
 		return nil, false
 	}
 	kept.lookupCounts[number]++
-	return func() {
+	return func(file ids.Inode) {
 		kept.mu.Lock()
 		defer kept.mu.Unlock()
 		if kept.lookupCounts[number]--; kept.lookupCounts[number] == 0 {
 			delete(kept.lookupCounts, number)
 		}
+		if isInKeptDirectory {
+			finishInDirectory(file)
+		}
 	}, true
+}
+
+func (kept *keptFiles) hasAdmittedName() bool {
+	kept.mu.Lock()
+	defer kept.mu.Unlock()
+	return len(kept.lookupCounts) > 0
 }
 
 // serveOfferedLookup completes a LOOKUP for which the successor has found the file number at a dentry key.
@@ -209,11 +221,11 @@ func (fs *fileSystem) serveOfferedLookup(header *fuse.InHeader, at dentryKey, nu
 	ctx, _ := fs.beginRequest(header)
 	defer ctx.finish()
 	fs.threads.dropAbandonedRetry(ctx.thread)
-	finish, isAdmitted := fs.admitLookup(ctx.thread, at, number)
+	finish, isAdmitted := fs.admitName(ctx.thread, at, number)
 	if !isAdmitted {
 		return handover.Answer{}
 	}
-	defer finish()
+	defer finish(number)
 	call, out := systemcall.Wait(int(ctx.thread)), new(fuse.EntryOut)
 	if call.IsLink() {
 		fs.refreshHelperDirectory(ctx)

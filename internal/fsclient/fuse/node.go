@@ -26,6 +26,9 @@ type kernelNode struct {
 	readCount atomic.Int64
 	// mayHavePages is set by the first READ or buffered WRITE. Until then, each read causes a request.
 	mayHavePages atomic.Bool
+	// wasOpened needs no lock, nor does lastUpdateOpen, the time when a read-write open last used the node.
+	wasOpened      atomic.Bool
+	lastUpdateOpen eventTime
 
 	// lookupCount is the kernel's reference count. replyCount also counts forgotten references.
 	lookupCount, replyCount uint64

@@ -35,14 +35,17 @@ func (fs *fileSystem) runNodePruning(ctx context.Context) {
 	for ctxtime.Sleep(ctx, maintenanceInterval) {
 		budget, _ := memorybudget.ReadBudget() // WatchBudget logs the error.
 		maxCount := chooseMaxNodeCount(budget)
-		if fs.nodes.size.Load() <= int64(maxCount) || fs.isReplaced.Load() {
+		if fs.nodes.size.Load() <= int64(maxCount) {
 			continue
 		}
 		nodes := fs.listNodesInPruningOrder()
+		if fs.isReplaced.Load() { // It never forgets a directory.
+			nodes = slices.DeleteFunc(nodes, func(n *kernelNode) bool { return n.inode.isDirectory() })
+		}
 		excessCount := max(0, len(nodes)-maxCount*3/4)
 		if fs.kernel.KernelSettings().SupportsNotify(fuse.NOTIFY_PRUNE) {
 			fs.pruneNodes(nodes[:excessCount])
-		} else {
+		} else if !fs.isReplaced.Load() { // A predecessor does not know the present names.
 			fs.invalidateUnusedEntries(nodes, excessCount)
 		}
 		if !ctxtime.Sleep(ctx, forgetDelay) || fs.isStopping.Load() {

@@ -160,7 +160,7 @@ func (s *Server) exitAfterLastUser() {
 // describeUser returns "" if nothing needs this process any more.
 func (s *Server) describeUser() string {
 	switch {
-	case s.fs.useCount.Load() > 1:
+	case s.fs.kept.Load().hasAdmittedName() || s.fs.useCount.Load() > 1:
 		return "an open file or directory"
 	case s.fs.files.HasDatabaseServer():
 		return "a PostgreSQL server"

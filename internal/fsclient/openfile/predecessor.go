@@ -18,6 +18,15 @@ func (f *File) HasOnlyPlainReaders() bool {
 	})
 }
 
+// MayBelongToDatabase reports whether f is a regular file that can change, unless it is open only as an output.
+func (f *File) MayBelongToDatabase() bool {
+	attributes := f.GetState().Attributes
+	return attributes.GetType() == syscall.S_IFREG && attributes.Seal == nil && evaluate(f, func() bool {
+		isWriteOnly := func(h *Handle) bool { return h.flags&syscall.O_ACCMODE == syscall.O_WRONLY }
+		return slices.ContainsFunc(f.handles, (*Handle).mayBeDatabase) || !slices.ContainsFunc(f.handles, isWriteOnly)
+	})
+}
+
 // O_NOFOLLOW marks a read-only connection of SQLite.
 func (h *Handle) mayBeDatabase() bool {
 	return h.flags&syscall.O_ACCMODE == syscall.O_RDWR || h.hasRequestedLock.Load() ||

@@ -69,6 +69,8 @@ type Snapshot struct {
 // Interest selects the requests for names that a predecessor may accept.
 type Interest struct {
 	Files, Directories []ids.Inode
+	// KeptDirectories has those of Directories in which it accepts every LOOKUP, until it declines one.
+	KeptDirectories []ids.Inode
 	// CoversAllNames is set if any file can belong to a database of the predecessor.
 	CoversAllNames bool
 }

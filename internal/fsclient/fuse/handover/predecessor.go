@@ -26,8 +26,9 @@ type Predecessor struct {
 
 	mu sync.Mutex
 	// interests has the files and the directories of an Interest.
-	interests      map[ids.Inode]bool
-	coversAllNames bool
+	interests       map[ids.Inode]bool
+	keptDirectories map[ids.Inode]bool
+	coversAllNames  bool
 }
 
 // exitDetector closes exited at its first failed read, after which package rpc reads no more.
@@ -54,7 +55,9 @@ func connect(socketPath string) (_ *Predecessor, device int, _ error) {
 		connection.Close()
 		return nil, 0, err
 	}
-	p := &Predecessor{Exited: make(chan struct{}), interests: make(map[ids.Inode]bool)}
+	p := &Predecessor{
+		Exited: make(chan struct{}), interests: make(map[ids.Inode]bool), keptDirectories: make(map[ids.Inode]bool),
+	}
 	if p.pid, err = readPeerPID(connection); err != nil {
 		return nil, 0, errors.Join(err, connection.Close(), unix.Close(device))
 	}
@@ -146,6 +149,34 @@ func (p *Predecessor) IsInterested(numbers ...ids.Inode) bool {
 	return p.coversAllNames
 }
 
+// MayHaveFile reports whether p had a node of the file number at the reload, or has got one since.
+func (p *Predecessor) MayHaveFile(number ids.Inode) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.interests[number]
+}
+
+// KeepsDirectory reports whether p may still serve all files of the directory number.
+func (p *Predecessor) KeepsDirectory(number ids.Inode) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.keptDirectories[number] && !p.HasExited()
+}
+
+// RemoveKeptDirectory records that p has declined a LOOKUP in the directory number.
+func (p *Predecessor) RemoveKeptDirectory(number ids.Inode) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.keptDirectories, number)
+}
+
+// RemoveFile records that another process has got the file number.
+func (p *Predecessor) RemoveFile(number ids.Inode) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.interests, number)
+}
+
 // AddInterests extends the results of IsInterested.
 func (p *Predecessor) AddInterests(numbers ...ids.Inode) {
 	p.mu.Lock()
@@ -212,6 +243,9 @@ func (t *Takeover) Pause() (*Snapshot, error) {
 		}
 		p.AddInterests(append(interest.Files, interest.Directories...)...)
 		p.coversAllNames = interest.CoversAllNames
+		for _, number := range interest.KeptDirectories {
+			p.keptDirectories[number] = true
+		}
 	}
 	return snapshot, nil
 }

@@ -1,0 +1,109 @@
+package fuse
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+)
+
+// The files of a database must be in one process, and any two files of a directory may belong to one. So a predecessor
+// serves all files of a directory in which it has a possible database file at the reload. Once it has none there, the
+// directory moves to the successor permanently.
+
+// keptDirectory is the state of such a directory. keptFiles.mu guards it.
+type keptDirectory struct {
+	// files has those that may keep the directory.
+	files map[ids.Inode]bool
+	// offerCount is the number of accepted offers in progress.
+	offerCount int
+}
+
+// findKeptDirectories runs while the reading of requests is paused, after fs.kept is set.
+func (fs *fileSystem) findKeptDirectories() map[ids.Inode]*keptDirectory {
+	directories := make(map[ids.Inode]*keptDirectory)
+	for number, i := range fs.inodes.All {
+		if !fs.mayBelongToDatabase(number) {
+			continue
+		}
+		for _, directory := range i.listDirectories() {
+			if directories[directory] == nil {
+				directories[directory] = &keptDirectory{files: make(map[ids.Inode]bool)}
+			}
+			directories[directory].files[number] = true
+		}
+	}
+	return directories
+}
+
+// listDirectories returns the directories in which the kernel has found the file i, possibly repeated.
+func (i *inode) listDirectories() (directories []ids.Inode) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for _, n := range i.nodes {
+		if parent := n.lastEntry.parent; parent != nil {
+			directories = append(directories, parent.inode.number)
+		}
+	}
+	for _, dentry := range i.dentries {
+		directories = append(directories, dentry.parent.inode.number)
+	}
+	return directories
+}
+
+// mayBelongToDatabase reports whether the file number stays in this process, and may be used with its neighbours. An
+// output does not count, because the logs of overlapping jobs would keep their directory permanently. Nor does a file
+// that has only O_PATH descriptors.
+func (fs *fileSystem) mayBelongToDatabase(number ids.Inode) bool {
+	i := fs.inodes.get(number)
+	if i == nil {
+		return false
+	}
+	i.mu.Lock()
+	isUsed := slices.ContainsFunc(i.nodes, func(n *kernelNode) bool {
+		return n.wasOpened.Load() || n.mayHaveUpdateOpen() || n.watch != nil
+	})
+	i.mu.Unlock()
+	return isUsed && i.file.MayBelongToDatabase() && fs.needsOwnNode(number)
+}
+
+// recordUpdateOpen notes a LOOKUP or an OPEN of a read-write open. The kernel repeats an open only once, so its
+// requests must reach one process.
+func (n *kernelNode) recordUpdateOpen() { n.lastUpdateOpen.Store(new(time.Now())) }
+
+func (n *kernelNode) mayHaveUpdateOpen() bool {
+	last := n.lastUpdateOpen.Load()
+	return last != nil && time.Since(*last) < threadIdleTimeout
+}
+
+// admitToDirectoryLocked reports whether this process keeps the directory number. If so, the caller must call finish,
+// under kept.mu, with the file that has got a node, or 0.
+func (fs *fileSystem) admitToDirectoryLocked(kept *keptFiles, number ids.Inode) (finish func(ids.Inode), isKept bool) {
+	directory := kept.directories[number]
+	if directory == nil {
+		return nil, false
+	}
+	for file := range directory.files {
+		if fs.mayBelongToDatabase(file) {
+			break
+		}
+		delete(directory.files, file)
+	}
+	if len(directory.files) == 0 && directory.offerCount == 0 {
+		delete(kept.directories, number)
+		return nil, false
+	}
+	directory.offerCount++
+	return func(file ids.Inode) {
+		if directory.offerCount--; file != 0 {
+			directory.files[file] = true
+		}
+	}, true
+}
+
+func (kept *keptFiles) listDirectories() []ids.Inode {
+	kept.mu.Lock()
+	defer kept.mu.Unlock()
+	return slices.Collect(maps.Keys(kept.directories))
+}
