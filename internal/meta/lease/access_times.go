@@ -21,6 +21,9 @@ func (t *table) announceAccess(access *namespacepb.InodeAccess) {
 	inode, now := ids.Inode(access.Inode), t.runtime.ReadMonotonicClock()
 	// A read in progress may have the old atime, and its holder is not recorded yet.
 	t.releasedAt[getStripeIndex(leasepb.MakeStateKey(inode))] = t.releaseCount.Add(1)
+	if record := t.records[leasepb.MakeStableKey(inode)]; record != nil {
+		record.attributeHash = 0 // It covers the atime.
+	}
 	notice := &namespacepb.LeaseKey{Inode: access.Inode, Kind: uint32(leasepb.KindAccessTime), Access: access}
 	for _, h := range t.findInodeHoldersLocked(inode) {
 		if len(h.recalls) >= maxUnacknowledgedRecalls && now >= h.getLatestExpiry() {

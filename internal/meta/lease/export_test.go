@@ -42,3 +42,5 @@ func (l *Leader) GrantState(
 		afterRead(len(o.values))
 	})
 }
+
+func (l *Leader) EvictAllKeys() { l.evictQueueLocked(&l.leased, 0, l.runtime.ReadMonotonicClock()) }

@@ -143,24 +143,25 @@ func (l *Leader) grantUnleasedTarget(request *namespacepb.LeaseRequest, response
 }
 
 // listPossibleReadersLocked returns the holders that could open inode without a call, possibly repeated.
-// Removed holders that it omits could do so until lastUseTime.
+// Holders that it omits could do so until lastUseTime.
 func (t *table) listPossibleReadersLocked(inode ids.Inode) (holders []*holder, lastUseTime time.Duration) {
-	for _, kind := range [...]leasepb.Kind{leasepb.KindState, leasepb.KindStable, leasepb.KindReader} {
+	holders, isComplete := t.formerReaders.listHolders(inode)
+	lastUseTime = t.formerReaders.forgottenTime
+	for _, kind := range readableKinds {
 		record := t.records[leasepb.Key{Inode: inode, Kind: kind}]
 		if record == nil {
 			continue
 		}
-		if record.isBroadcast || len(record.contention.formerHolders) > maxListedHolders {
-			return t.listHoldersLocked(), t.removedHolderUseTime
-		}
-		lastUseTime = max(lastUseTime, record.removedHolderUseTime)
-		holders = append(holders, record.contention.formerHolders...)
+		isComplete = isComplete && !record.isBroadcast
 		for _, lease := range record.holders {
 			holders = append(holders, lease.holder)
 		}
 		for _, pending := range record.pending {
 			holders = append(holders, pending.holder)
 		}
+	}
+	if !isComplete {
+		return t.listHoldersLocked(), max(lastUseTime, t.removedHolderUseTime)
 	}
 	return holders, lastUseTime
 }
@@ -209,7 +210,7 @@ func (l *Leader) resolveModifyTime(r *revocation, command *shardpb.Command) *sha
 	l.mu.Lock()
 	mayBeRead := r.hasUnknownReader || r.readerRecord.readTimes.getLatestExcept(r.requester) > mtimeNs ||
 		slices.ContainsFunc(r.queries, isUnanswered) ||
-		len(r.queries) > 0 && time.Duration(l.runtime.Now()-mtimeNs) > leasepb.ReadRetention ||
+		time.Duration(l.runtime.Now()-mtimeNs) > leasepb.ReadRetention || // No record of a read lasts longer.
 		l.toMonotonicTime(mtimeNs) < max(l.readerReturnTime, l.inherited.expiry)
 	l.mu.Unlock()
 	if mayBeRead || l.mayHaveUnreportedReads(ids.Inode(getCommit(command).Inode), mtimeNs) {

@@ -175,3 +175,36 @@ func TestOpenWhoseLeaseIsRefusedCountsAsARead(t *testing.T) {
 	f.measureMutation(&namespacepb.Commit{Inode: file})
 	require.False(t, f.commitTentatively(file, writeTimeNs))
 }
+
+func TestSlowSaveDropsTentativeMtime(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	file := f.client.CreateFile(root, "file")
+	f.cluster.AdvanceClock(2 * lease.DefaultDuration)
+	writeTimeNs := f.cluster.Now()
+	f.cluster.AdvanceClock(time.Millisecond)
+	f.readAttributes(file, nil)
+	f.cluster.AdvanceClock(leasepb.ReadRetention)
+	require.NoError(t, f.RunMaintenance(t.Context()))
+	require.False(t, f.commitTentatively(file, writeTimeNs))
+}
+
+func TestReaderIsQueriedAfterItsLeaseHasEnded(t *testing.T) {
+	for name, endLease := range map[string]func(f *fixture){
+		"an early recall": func(f *fixture) {
+			f.measureMutation(&namespacepb.Remove{Directory: root, Name: []byte("sibling")})
+		},
+		"an eviction": func(f *fixture) { f.EvictAllKeys() },
+	} {
+		f := newFixture(t, version.NewestFormat)
+		file, sibling := f.client.CreateFile(root, "file"), f.client.CreateFile(root, "sibling")
+		f.cluster.AdvanceClock(2 * lease.DefaultDuration)
+		writeTimeNs := f.cluster.Now()
+		f.readAttributes(file, &namespacepb.LeaseRequest{Holder: 1})
+		f.readAttributes(sibling, &namespacepb.LeaseRequest{Holder: 1})
+		endLease(f)
+		f.cluster.AdvanceClock(lease.DefaultDuration)
+		require.NoError(t, f.RunMaintenance(t.Context()))
+		require.False(t, f.commitTentatively(file, writeTimeNs), name)
+		require.Less(t, time.Duration(f.cluster.Now()-writeTimeNs), leasepb.ReadRetention)
+	}
+}

@@ -76,9 +76,8 @@ func (r *revocation) recallKeyLocked(record *keyRecord, now time.Duration) {
 	t, kind := r.table, record.key.Kind
 	previousCount := len(record.pending)
 	isSuspended := func(lease heldLease) bool { return r.isSuspended(record.key, lease) }
-	var suspendedHolder *holder
 	if index := slices.IndexFunc(record.holders, isSuspended); index >= 0 {
-		suspendedHolder = record.holders[index].holder
+		t.formerReaders.addHolder(record.key, record.holders[index].holder, now)
 	}
 	// The requester applies its result to a name and to contents. It has dropped any other key.
 	if kind != leasepb.KindEntry && kind != leasepb.KindContents {
@@ -88,10 +87,6 @@ func (r *revocation) recallKeyLocked(record *keyRecord, now time.Duration) {
 	isForeign := func(issued recall) bool { return issued.holder.id != r.requester }
 	hasRecalled := slices.ContainsFunc(record.pending[previousCount:], isForeign)
 	record.contention.recordChange(now, t.contentionPeriod, r.requester, hasRecalled)
-	record.contention.addFormerHolder(suspendedHolder)
-	for _, issued := range record.pending[previousCount:] {
-		record.contention.addFormerHolder(issued.holder)
-	}
 	t.retireLocked(record, now)
 	for _, pending := range record.pending {
 		if !isSuspended(pending.heldLease) {

@@ -65,3 +65,25 @@ func TestN5InodeIsRevalidatedOnlyAfterItsHashIsLogged(t *testing.T) {
 	require.NoError(t, revalidateFile(nil, nil))
 	require.Equal(t, []int{0, 0, 1}, revalidatedCounts, "before, during and after the proposal")
 }
+
+func TestRevalidationRefusesAnOldAtime(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	file := f.startLongLeases()
+	oldHash := leasepb.HashAttributes(f.cluster.GetAttributes(file))
+	revalidateFile := func(holder uint64) []uint64 {
+		update, err := f.Extend(&leasepb.ExtendRequest{
+			Lease: &namespacepb.LeaseRequest{Holder: holder}, StaleInodes: []uint64{file}, AttributeHashes: []uint64{oldHash},
+		})
+		require.NoError(t, err)
+		return update.GetRevalidatedInodes()
+	}
+	require.Equal(t, []uint64{file}, revalidateFile(1))
+	_, err := f.Propose(t.Context(), &shardpb.Command{Action: &shardpb.Command_RecordAccesses{
+		RecordAccesses: &namespacepb.ReportAccessesRequest{
+			Accesses: []*namespacepb.InodeAccess{{Inode: file, TimeNs: f.cluster.Now()}},
+		},
+	}})
+	require.NoError(t, err)
+	require.NotEqual(t, oldHash, leasepb.HashAttributes(f.cluster.GetAttributes(file)))
+	require.Empty(t, revalidateFile(2))
+}

@@ -55,6 +55,7 @@ type table struct {
 	unreportedReadsEnd atomic.Int64
 	// removedHolderUseTime is the latest holder.lastUseTime.
 	removedHolderUseTime time.Duration
+	formerReaders        formerReaders
 }
 
 // keyRecord exists while a key is leased, is being revoked, or was recalled recently.
@@ -80,8 +81,6 @@ type keyRecord struct {
 	// readTimes is set for a reader key. It is needed until readTimesExpiry even without holders.
 	readTimes       readTimes
 	readTimesExpiry time.Duration
-	// removedHolderUseTime is the latest holder.lastUseTime of those that addHolderLocked has dropped.
-	removedHolderUseTime time.Duration
 	// element is the record's position in queue, which is one of the table's or nil.
 	queue   *list.List
 	element *list.Element
@@ -100,7 +99,9 @@ func (t *table) addHolderLocked(r *keyRecord, lease heldLease) {
 		if other.holder == lease.holder {
 			lease.mutationCount = max(lease.mutationCount, other.mutationCount)
 		}
-		r.removedHolderUseTime = max(r.removedHolderUseTime, other.holder.lastUseTime)
+		if other.holder.isRemoved {
+			t.formerReaders.addHolder(r.key, other.holder, t.runtime.ReadMonotonicClock())
+		}
 		return other.holder == lease.holder || other.holder.isRemoved
 	})
 	if r.isBroadcast || len(r.holders) == maxListedHolders {
@@ -136,15 +137,6 @@ type contention struct {
 	recallCount int
 	// soleWriter is the only client that has changed the key since the first of them, or 0.
 	soleWriter HolderID
-	// formerHolders has the clients whose leases the mutations ended. More than maxListedHolders stand for any.
-	formerHolders []*holder
-}
-
-// addFormerHolder does nothing if h is nil.
-func (c *contention) addFormerHolder(h *holder) {
-	if h != nil && len(c.formerHolders) <= maxListedHolders && !slices.Contains(c.formerHolders, h) {
-		c.formerHolders = append(c.formerHolders, h)
-	}
 }
 
 func (c *contention) recordChange(now, period time.Duration, writer HolderID, hasRecalled bool) {
@@ -238,12 +230,15 @@ func (t *table) addLeaseLocked(key leasepb.Key, lease heldLease) *keyRecord {
 
 // evictLocked recalls the least recently granted keys of a full table. Nothing waits for those recalls.
 func (t *table) evictLocked(now time.Duration) {
-	for _, queue := range [...]*list.List{&t.leased, &t.broadcast} {
-		for queue.Len() > maxLeasedKeys {
-			record := queue.Front().Value.(*keyRecord)
-			t.recallLocked(record, nil, now)
-			t.retireLocked(record, now)
-		}
+	t.evictQueueLocked(&t.leased, maxLeasedKeys, now)
+	t.evictQueueLocked(&t.broadcast, maxLeasedKeys, now)
+}
+
+func (t *table) evictQueueLocked(queue *list.List, maxKeyCount int, now time.Duration) {
+	for queue.Len() > maxKeyCount {
+		record := queue.Front().Value.(*keyRecord)
+		t.recallLocked(record, nil, now)
+		t.retireLocked(record, now)
 	}
 }
 
@@ -255,7 +250,8 @@ func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now
 		for _, h := range t.listBroadcastHoldersLocked(record) {
 			leases = append(leases, heldLease{holder: h, mutationCount: math.MaxUint64})
 		}
-		record.holderBitmap, record.removedHolderUseTime = nil, t.removedHolderUseTime
+		record.holderBitmap = nil
+		t.formerReaders.addAllHolders(record.key, now)
 	}
 	record.holders, record.isBroadcast, record.attributeHash, record.demand = nil, false, 0, contentsDemand{}
 	if len(leases) == 0 {
@@ -265,10 +261,12 @@ func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now
 	for _, lease := range leases {
 		switch h := lease.holder; {
 		case h.isRemoved:
+			t.formerReaders.addHolder(record.key, h, now)
 		case isKept != nil && isKept(lease):
 			record.holders = append(record.holders, lease)
 		case len(h.recalls) >= maxUnacknowledgedRecalls && now >= h.getLatestExpiry():
 			t.removeHolderLocked(h)
+			t.formerReaders.addHolder(record.key, h, now)
 		default:
 			record.pending = append(record.pending, lease.addRecall(encodedKey, isLong))
 		}
@@ -277,7 +275,13 @@ func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now
 
 // retireLocked deletes a record that has no further effect, or queues it for removeExpired.
 func (t *table) retireLocked(record *keyRecord, now time.Duration) {
-	record.pending = slices.DeleteFunc(record.pending, func(r recall) bool { return r.isFinished(now) })
+	record.pending = slices.DeleteFunc(record.pending, func(r recall) bool {
+		isFinished := r.isFinished(now)
+		if isFinished {
+			t.formerReaders.addHolder(record.key, r.holder, now)
+		}
+		return isFinished
+	})
 	switch {
 	case record.hasHolders():
 	case record.revocationCount > 0:
@@ -298,6 +302,7 @@ func (t *table) removeExpired() {
 	defer t.mu.Unlock()
 	now := t.runtime.ReadMonotonicClock()
 	t.removeUnusedSubtreesLocked(now)
+	t.formerReaders.removeExpired(now)
 	for range t.unleased.Len() {
 		t.retireLocked(t.unleased.Front().Value.(*keyRecord), now)
 	}
