@@ -94,6 +94,27 @@ func TestScopedMounts(t *testing.T) {
 	require.Contains(t, f.RunCommand("rm", configFlag, "/data/runs/new").Stderr, "read-only")
 }
 
+func TestScopeCoversOnlyItsPartOfASealedTree(t *testing.T) {
+	f, _ := startAuditedFixture(t)
+	tree := f.Mounts[0] + "/runs/42"
+	for _, name := range []string{"clinical", "used", "unused"} {
+		require.NoError(t, os.MkdirAll(tree+"/"+name, 0o755))
+		require.NoError(t, os.WriteFile(tree+"/"+name+"/calls", []byte("ACGT"), 0o644))
+	}
+	readFile := func(name string) error {
+		_, err := os.ReadFile(tree + "/" + name + "/calls")
+		return err
+	}
+	f.RequireCommand("quota", "set", "/runs", "--bytes", "0")
+	f.RequireCommand("seal", "/runs/42")
+	f.RequireCommand("quota", "set", "/runs/42/clinical", "--bytes", "0")
+	f.remountWithScope("sequencer", "--project", "/runs")
+	require.NoError(t, readFile("used"))
+	require.ErrorIs(t, readFile("clinical"), syscall.EACCES)
+	f.RequireCommand("quota", "remove", "/runs")
+	require.ErrorIs(t, readFile("unused"), syscall.EACCES)
+}
+
 func TestJoinKeepsTheRoleAndScopeOfAName(t *testing.T) {
 	f := startFixture(t, 3)
 	storageName, metaName := f.ListNodes(localcluster.RoleStorage)[0].Name, f.ListNodes(localcluster.RoleMeta)[0].Name

@@ -175,3 +175,9 @@ func TestServerRefusesScopedCallersUntilItHasAGuard(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, BlockGuard{}.CheckRequest(t.Context(), caller, &storagepb.PutRequest{}), syscall.EROFS)
 }
+
+func TestProjectScopeGetsNoManifest(t *testing.T) {
+	request := &namespacepb.GetSealManifestRequest{Inode: 10}
+	require.Equal(t, syscall.EACCES, checkRequest(t, newCaller(t, false, 1), request))
+	require.Zero(t, checkRequest(t, newCaller(t, true), request))
+}

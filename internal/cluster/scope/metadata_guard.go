@@ -74,9 +74,14 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 	case *namespacepb.ListDeletedRequest, *namespacepb.ListNameSpansRequest:
 		return g.checkInode(ctx, caller, request.(interface{ GetDirectory() uint64 }).GetDirectory())
 	case *namespacepb.ReadExtentsRequest, *namespacepb.GetXattrRequest, *namespacepb.ListXattrsRequest,
-		*namespacepb.TestLockRequest, *namespacepb.ListVersionsRequest, *namespacepb.GetPastInodeRequest,
-		*namespacepb.GetSealManifestRequest:
+		*namespacepb.TestLockRequest, *namespacepb.ListVersionsRequest, *namespacepb.GetPastInodeRequest:
 		return g.checkInode(ctx, caller, request.(interface{ GetInode() uint64 }).GetInode())
+	case *namespacepb.GetSealManifestRequest:
+		// A manifest opens its whole tree permanently, while the projects in that tree can still change.
+		if !caller.Scope.AllowsAllProjects() {
+			return refuseInode(caller, request.Inode)
+		}
+		return nil
 	case *namespacepb.ReportAccessesRequest:
 		return g.filterAccesses(ctx, caller, request)
 	case *namespacepb.ReserveRequest:

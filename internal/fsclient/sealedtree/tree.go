@@ -19,7 +19,7 @@ import (
 )
 
 // ErrNoManifest means that the tree must be read from the shards: it has no intact manifest, or the
-// client's scope does not cover it.
+// client has a project scope.
 var ErrNoManifest = errors.New("the sealed tree has no readable manifest")
 
 // Source is the part of a client that a tree uses.
