@@ -396,3 +396,21 @@ func TestJobOpensFilesAfterAReloadAndAStop(t *testing.T) {
 	)
 	waitUntil(t, "the successor has exited", func() bool { return hasMountExited(second) })
 }
+
+func TestReloadsDivideTheMemoryLimit(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	waitForProcessCount := func(expected int) {
+		waitUntil(t, fmt.Sprint("the first process has one of ", expected, " shares"), func() bool {
+			parts := strings.Split(loadFile(t, f.GetLogPath(f.getMountNode(0))), `"process_count":`)
+			return strings.HasPrefix(parts[len(parts)-1], fmt.Sprint(expected))
+		})
+	}
+	defer openFile(t, f.a+"/first", os.O_WRONLY|os.O_CREATE).Close()
+	reloadMount(t, f)
+	second := openFile(t, f.a+"/second", os.O_WRONLY|os.O_CREATE)
+	reloadMount(t, f)
+	waitForProcessCount(3)
+	require.NoError(t, second.Close())
+	waitForProcessCount(2)
+}

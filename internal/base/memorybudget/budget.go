@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -47,13 +48,25 @@ func deriveBudget(runtimeBytes int64) Budget {
 	return Budget(runtimeBytes / 13 * 16)
 }
 
-// ReadBudget returns the lowest memory limit of the process's cgroup, its ancestors and the
-// environment. With an error it returns that of the environment.
+// otherProcessCount is the number of other processes that share the limit of the cgroup.
+var otherProcessCount atomic.Int64
+
+// ShareCgroupLimit gives this process an equal share of its cgroup's limit, which processCount processes use.
+// It reports whether that count has changed.
+func ShareCgroupLimit(processCount int) (isChanged bool) {
+	otherCount := int64(processCount - 1)
+	return otherProcessCount.Swap(otherCount) != otherCount
+}
+
+func computeShare(limitBytes uint64) Budget { return Budget(limitBytes) / Budget(1+otherProcessCount.Load()) }
+
+// ReadBudget returns the process's share of the lowest memory limit of its cgroup and its ancestors, or the limit of
+// the environment if that is lower. With an error it returns that of the environment.
 func ReadBudget() (Budget, error) {
 	limitBytes, err := memlimit.FromCgroup()
 	switch {
 	case err == nil:
-		return min(Budget(limitBytes), environmentBudget), nil
+		return min(computeShare(limitBytes), environmentBudget), nil
 	case errors.Is(err, memlimit.ErrNoLimit), errors.Is(err, memlimit.ErrNoCgroup):
 		return environmentBudget, nil
 	default:

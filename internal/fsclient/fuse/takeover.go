@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/handover"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/lifecycle"
@@ -65,6 +68,7 @@ func (s *Server) takeOverConnection(takeover *handover.Takeover, device uint64) 
 	s.dispatcher.wasRemountedWritable.Store(snapshot.WasRemountedWritable)
 	fs.requests.ServeRequests(snapshot.UnservedRequests)
 	s.startServing()
+	go s.shareMemoryLimit()
 	return nil
 }
 
@@ -83,6 +87,26 @@ func adoptConnection(fs *stoppableFileSystem, takeover *handover.Takeover) (*dis
 	}
 	d, err := newDispatcher(fs, fmt.Sprint("/dev/fd/", sockets[0]))
 	return d, errors.Join(err, os.NewSyscallError("dup3", unix.Dup3(takeover.Device, sockets[0], unix.O_CLOEXEC)))
+}
+
+// shareMemoryLimit divides the limit among the processes of the mount, while s reads the requests. A reload starts in
+// the cgroup of the running process.
+func (s *Server) shareMemoryLimit() {
+	for hasPredecessor := true; hasPredecessor && !s.isReplaced(); {
+		running := slices.DeleteFunc(slices.Clone(s.fs.predecessors), (*handover.Predecessor).HasExited)
+		s.SetProcessCount(1 + len(running))
+		for _, p := range running {
+			p.SetProcessCount(1 + len(running))
+		}
+		hasPredecessor = len(running) > 0 && ctxtime.Sleep(s.fs.requests.Context(), userCheckInterval)
+	}
+}
+
+// SetProcessCount implements handover.Mount.
+func (s *Server) SetProcessCount(processCount int) {
+	if memorybudget.ShareCgroupLimit(processCount) {
+		s.fs.options.Logger.Info("the mount's processes share any memory limit", "process_count", processCount)
+	}
 }
 
 // stopPredecessors precedes the stop of the process that reads the requests.

@@ -137,6 +137,11 @@ func (p *Predecessor) Stop() error {
 	return nil
 }
 
+// SetProcessCount tells p how many processes serve the mount. It does not wait, and release 0.6.0 ignores it.
+func (p *Predecessor) SetProcessCount(processCount int) {
+	p.client.Go(serviceName+".SetProcessCount", processCount, new(struct{}), nil)
+}
+
 // IsInterested reports whether p may accept an offer that concerns one of the given files and directories.
 func (p *Predecessor) IsInterested(numbers ...ids.Inode) bool {
 	p.mu.Lock()

@@ -30,6 +30,7 @@ type Mount interface {
 	GetInterest() Interest
 	ServeOwnRequest(request []byte)
 	ServeOffer(Offer) Answer
+	SetProcessCount(processCount int)
 	Stop()
 }
 
@@ -176,5 +177,10 @@ func (s *service) ServeOffer(offer Offer, answer *Answer) error {
 
 func (s *service) Stop(struct{}, *struct{}) error {
 	s.mount.Stop()
+	return nil
+}
+
+func (s *service) SetProcessCount(processCount int, _ *struct{}) error {
+	s.mount.SetProcessCount(processCount)
 	return nil
 }
