@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
@@ -28,6 +29,8 @@ func TestSealedTree(t *testing.T) {
 		testPathWalkSeesAnUnsealOfAPausedMount,
 		testPathWalksFollowRepeatedSeals,
 		testProcessInsideAnUnsealedTree,
+		testUnsealedTreeEnforcesNewModes,
+		testDescriptorsAfterAnUnseal,
 		testUnsealDetachesNoMount,
 		testSealedTreeSurvivesGarbageCollection,
 		testSealedFileCanBeLocked,
@@ -228,6 +231,60 @@ func testProcessInsideAnUnsealedTree(t *testing.T, f fixture) {
 		echo new > "$2/lib/module"; cat <&3; ! cat other 2>&1; ! ls 2>&1; cd "$PWD"; cat module`
 	output := runShell(t, b+"/lib", script, f.Executable, a)
 	require.Regexp(t, `(?s)\nold\ncat: other: Stale file handle\nls: .*Stale file handle\nnew\n$`, output)
+}
+
+func testUnsealedTreeEnforcesNewModes(t *testing.T, f fixture) {
+	requireRoot(t)
+	a, b := f.getPaths("tree")
+	calls := map[string]func(path string) error{
+		"read":     func(path string) error { _, err := os.ReadFile(path); return err },
+		"resealed": func(path string) error { _, err := os.ReadFile(path); return err },
+		"write":    func(path string) error { return os.WriteFile(path, nil, 0) },
+		"truncate": func(path string) error { return unix.Truncate(path, 0) },
+		"unlink":   unix.Unlink,
+		"rename":   func(path string) error { return unix.Rename(path, b+"/moved") },
+		"link":     func(path string) error { return unix.Link(path, b+"/linked") },
+		"setxattr": func(path string) error { return unix.Setxattr(path, "user.x", nil, 0) },
+	}
+	for name := range calls { // Each call can end the cache of its own path.
+		runShell(t, f.a, `umask 0; mkdir -p tree/$1/deep; echo old > tree/$1/deep/file`, name)
+	}
+	f.requireSealCommand(t, "seal", a)
+	root := getDescriptorLink(openFile(t, b, unix.O_PATH))
+	runShell(t, b, `cat */deep/file`)
+	f.requireSealCommand(t, "unseal", a)
+	runShell(t, a, `chmod 700 *`)
+	runShell(t, b, `cat */deep/file; chmod 666 */deep/file`)
+	requireRefusal := func(name string) {
+		err := otherUser.run(func() error { return calls[name](root + "/" + name + "/deep/file") })
+		assert.ErrorIs(t, err, unix.ESTALE, name)
+	}
+	for name := range calls {
+		if name != "resealed" {
+			requireRefusal(name)
+		}
+	}
+	f.requireSealCommand(t, "seal", a)
+	require.Equal(t, strings.Repeat("old\n", len(calls)), runShell(t, b, `cat */deep/file`))
+	requireRefusal("resealed")
+}
+
+func testDescriptorsAfterAnUnseal(t *testing.T, f fixture) {
+	a, b := f.getPaths("tree")
+	runShell(t, f.a, `mkdir tree; echo old > tree/early; echo old > tree/log`)
+	early := openFile(t, b+"/early", os.O_RDONLY)
+	f.requireSealCommand(t, "seal", a)
+	require.Equal(t, "old\n", loadFile(t, b+"/early"))
+	log := openFile(t, b+"/log", os.O_RDONLY)
+	statFile(t, log)
+	f.requireSealCommand(t, "unseal", a)
+	require.NoError(t, early.Chmod(0o600))
+	require.Equal(t, "old\n", loadFile(t, getDescriptorLink(early)))
+
+	runShell(t, a, `echo new >> log`)
+	contents := readWholeFile(t, log)
+	require.Contains(t, []string{"old\n", "old\nnew\n"}, contents)
+	knownbug.ExpectFailure(t, "kernels-9", contents == "old\n", "a descriptor from a sealed tree misses an append")
 }
 
 func testUnsealDetachesNoMount(t *testing.T, f fixture) {

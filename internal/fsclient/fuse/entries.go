@@ -74,6 +74,9 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 	defer ctx.finish()
 	fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	n := fs.nodes.get(nodeID(input.Oldnodeid))
+	if err := cmp.Or(n.checkCachedPath(ctx), parent.checkCachedPath(ctx)); err != nil {
+		return fs.toStatus(err)
+	}
 	result, err := fs.client.Meta.Link(ctx, fs.getCaller(&input.InHeader), &namespacepb.Link{
 		Directory:       uint64(parent.inode.number),
 		Name:            []byte(name),
@@ -163,7 +166,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
-	if err != nil {
+	if err := cmp.Or(err, destination.parent.checkCachedPath(ctx)); err != nil {
 		return fs.toStatus(err)
 	}
 	source.parent.inode.lastRename.Store(new(ctx.startTime))

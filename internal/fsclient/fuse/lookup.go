@@ -104,7 +104,7 @@ func (fs *fileSystem) lookUpName(
 		fs.recordOpener(n, ctx.thread)
 	}
 	if read.sealed != nil {
-		fs.cacheSealedEntry(n, read, out)
+		fs.cacheSealedEntry(ctx.thread, n, read, out)
 	} else if fs.prefetchListedNames(ctx.thread, at, n.inode.number); n.view != nil {
 		fs.recordFileRead(ctx.thread, n, read)
 		fs.prefetchSiblingStates(ctx, at.parent.inode, state)
@@ -126,6 +126,9 @@ func (fs *fileSystem) replyWithEntry(
 	if state.IsDirectory() {
 		fs.replyWithDirectory(thread, at, state, fs.findMovedNode(thread, state.GetInode(), at), out)
 		return nil
+	}
+	if err := fs.retireUnsealedNodes(ctx, state.GetInode()); err != nil {
+		return err
 	}
 	tracked := fs.threads.get(thread)
 	if thread == 0 {

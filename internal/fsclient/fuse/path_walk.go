@@ -18,5 +18,10 @@ func (fs *fileSystem) beginPathRequest(header *fuse.InHeader) (*requestContext, 
 			return ctx, n, err
 		}
 	}
+	switch header.Opcode {
+	case requestloop.OpcodeUnlink, requestloop.OpcodeRmdir, requestloop.OpcodeRename, requestloop.OpcodeRename2,
+		requestloop.OpcodeSetXattr, requestloop.OpcodeRemoveXattr, requestloop.OpcodeAccess:
+		return ctx, n, n.checkCachedPath(ctx)
+	}
 	return ctx, n, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
@@ -20,7 +21,8 @@ import (
 
 // Below a sealed root, the kernel caches entries, absent names, attributes and listings without limit (N7). The mount
 // never recalls them. The root's own entry is not cached, and after an unseal its LOOKUP returns a new node, so no
-// later path walk reaches them. The old directory nodes answer ESTALE. See journal/sealed-trees.md.
+// later path walk reaches them. The old nodes answer ESTALE, except to their handles.
+// See journal/sealed-trees.md.
 
 const sealedCacheTimeout = 10 * 365 * 24 * time.Hour
 
@@ -97,7 +99,7 @@ func (fs *fileSystem) readSealedName(
 }
 
 // cacheSealedEntry completes the reply with n, the node of a name from a manifest.
-func (fs *fileSystem) cacheSealedEntry(n *kernelNode, read nameRead, out *fuse.EntryOut) {
+func (fs *fileSystem) cacheSealedEntry(thread threadID, n *kernelNode, read nameRead, out *fuse.EntryOut) {
 	attributes, isCacheable := read.state.Attributes, read.isCacheable
 	switch attributes.GetType() {
 	case syscall.S_IFDIR:
@@ -109,10 +111,18 @@ func (fs *fileSystem) cacheSealedEntry(n *kernelNode, read nameRead, out *fuse.E
 		if fs.options.IsGateway || n.view.IsCoherent() || !n.view.CanServeNewReader() {
 			return
 		}
+		// The end of the seal must affect neither earlier users of n, nor an open that cannot be repeated again.
+		if n.sealed.Load() == nil && (n.hasUsers() || fs.threads.get(thread).isRetry()) {
+			return
+		}
 	default: // The LOOKUP of a special file checks its permissions.
 		return
 	}
-	if n.sealed.Store(read.sealed); isCacheable {
+	// A node keeps its first seal, so that a later one does not make its old entries valid again.
+	if !n.sealed.CompareAndSwap(nil, read.sealed) && n.sealed.Load().GetSealID() != read.sealed.GetSealID() {
+		return
+	}
+	if isCacheable {
 		out.SetEntryTimeout(sealedCacheTimeout)
 	}
 	if out.Nlink == attributes.GetReportedLinkCount() {
@@ -120,11 +130,49 @@ func (fs *fileSystem) cacheSealedEntry(n *kernelNode, read nameRead, out *fuse.E
 	}
 }
 
+// hasUsers reports whether the regular file n has a handle, or may have a bind mount.
+func (n *kernelNode) hasUsers() bool {
+	n.inode.mu.Lock()
+	defer n.inode.mu.Unlock()
+	return n.mayBeBound || n.view.HasHandles()
+}
+
 // findSealedState returns nil unless n is below a sealed root whose seal holds. After an error the caller
 // uses the shards, which report it.
 func (n *kernelNode) findSealedState(ctx context.Context) *namespacepb.InodeState {
 	if sealed := n.sealed.Load(); sealed != nil && sealed.State != nil && sealed.CheckSeal(ctx) == nil {
 		return sealed.State
+	}
+	return nil
+}
+
+// checkCachedPath fails with ESTALE if n is below a root whose seal has ended. The kernel can still reach n through
+// cached entries, without the LOOKUPs that check the present permissions of its ancestors.
+func (n *kernelNode) checkCachedPath(ctx context.Context) error {
+	if sealed := n.sealed.Load(); sealed != nil && sealed.Depth > 0 {
+		return sealed.CheckSeal(ctx)
+	}
+	return nil
+}
+
+// retireUnsealedNodes keeps a LOOKUP of the file number from returning a node that checkCachedPath refuses.
+func (fs *fileSystem) retireUnsealedNodes(ctx context.Context, number ids.Inode) error {
+	if !fs.hasSealedNodes.Load() {
+		return nil
+	}
+	for _, n := range fs.listNodes(number) {
+		switch err := n.checkCachedPath(ctx); {
+		case !errors.Is(err, syscall.ESTALE):
+			if err != nil {
+				return err
+			}
+		case n.view != nil:
+			n.view.Retire()
+		default:
+			n.inode.mu.Lock()
+			n.isPrivate = true
+			n.inode.mu.Unlock()
+		}
 	}
 	return nil
 }
@@ -150,7 +198,7 @@ func (fs *fileSystem) checkSealedCreate(ctx context.Context, header *fuse.InHead
 	return fs.checkSealedDirectory(ctx, header, parent, namespacepb.AccessWrite)
 }
 
-// openSealedFile serves an OPEN, which has usually had no LOOKUP, if the seal of n holds.
+// openSealedFile serves an OPEN, which has usually had no LOOKUP, if n has a seal.
 func (fs *fileSystem) openSealedFile(
 	ctx context.Context, input *fuse.OpenIn, n *kernelNode, out *fuse.OpenOut,
 ) (_ fuse.Status, isAnswered bool) {
@@ -158,8 +206,11 @@ func (fs *fileSystem) openSealedFile(
 		return fuse.OK, false
 	}
 	epoch := fs.client.Session.GetEpoch()
-	if n.findSealedState(ctx) == nil {
-		return fuse.OK, false
+	if err := n.checkCachedPath(ctx); err != nil {
+		if errors.Is(err, syscall.ESTALE) { // The kernel repeats the path walk with a LOOKUP for each component.
+			fs.finishPathWalk(threadID(input.Pid), getNodeRequest(int(input.Flags)))
+		}
+		return fs.toStatus(err), true
 	}
 	return fs.openNode(ctx, &input.InHeader, n, openfile.OpenRequest{
 		Actor: openfile.Actor{Thread: threadID(input.Pid)}, Flags: int(input.Flags),

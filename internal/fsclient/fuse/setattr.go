@@ -16,10 +16,13 @@ import (
 func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	ctx, n, err := fs.beginPathRequest(&input.InHeader)
 	defer ctx.finish()
+	handleID, hasHandle := input.GetFh()
+	if err == nil && !hasHandle {
+		err = n.checkCachedPath(ctx)
+	}
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	handleID, hasHandle := input.GetFh()
 	h := fs.fileHandles.get(handleID)
 	if !hasHandle && n.view != nil {
 		h = n.view.FindHandle(threadID(input.Pid))
