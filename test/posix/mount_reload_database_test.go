@@ -41,10 +41,10 @@ connection.executescript("pragma journal_mode=wal; create table rows (value)")
 print(flush=True)
 sys.stdin.read()"""], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 killed.stdout.readline()`, func() { reloadMount(t, f) },
-		reloadStep{`[close(descriptor) for descriptor in early], killed.kill(), killed.wait()`, "([None, None], None, -9)"},
+		reloadStep{`close(early[0]) or close(early[1]) or killed.kill() or killed.wait()`, "-9"},
 		reloadStep{`[stat("environment/data.db").st_size for _ in range(20)][0]`, "0"},
 		reloadStep{`shares_writes(), shares_writes("other.db")`, "(True, True)"},
-		reloadStep{`close(open("staged.db", O_RDONLY | O_CREAT)) or rename("staged.db", "environment/moved.db")`, "None"},
+		reloadStep{`close(open("new", O_RDONLY | O_CREAT)) or rename("new", "environment/moved.db")`, "None"},
 		reloadStep{`shares_writes("moved.db")`, "True"},
 		reloadStep{`insert(), insert()`, "(1, 1)"},
 	)

@@ -252,6 +252,9 @@ func testUnsealedTreeEnforcesNewModes(t *testing.T, f fixture) {
 	f.requireSealCommand(t, "seal", a)
 	root := getDescriptorLink(openFile(t, b, unix.O_PATH))
 	runShell(t, b, `cat */deep/file`)
+	for name := range calls { // A later walk through the root frees only unused entries.
+		defer openFile(t, b+"/"+name+"/deep/file", unix.O_PATH).Close()
+	}
 	f.requireSealCommand(t, "unseal", a)
 	runShell(t, a, `chmod 700 *`)
 	runShell(t, b, `cat */deep/file; chmod 666 */deep/file`)

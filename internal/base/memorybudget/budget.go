@@ -58,7 +58,9 @@ func ShareCgroupLimit(processCount int) (isChanged bool) {
 	return otherProcessCount.Swap(otherCount) != otherCount
 }
 
-func computeShare(limitBytes uint64) Budget { return Budget(limitBytes) / Budget(1+otherProcessCount.Load()) }
+func computeShare(limitBytes uint64) Budget {
+	return Budget(limitBytes) / Budget(1+otherProcessCount.Load())
+}
 
 // ReadBudget returns the process's share of the lowest memory limit of its cgroup and its ancestors, or the limit of
 // the environment if that is lower. With an error it returns that of the environment.

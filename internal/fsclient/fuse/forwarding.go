@@ -34,8 +34,8 @@ func (all predecessors) mayKeepFileIn(directory *kernelNode) bool {
 	})
 }
 
-// sortForFile returns the order of the offers for the file number. A process can accept a file because of its directory,
-// so those that may have the file come first. The newest of them has taken it from the others.
+// sortForFile returns the order of the offers for the file number. A process can accept a file because of its
+// directory, so those that may have the file come first. The newest of them has taken it from the others.
 func (all predecessors) sortForFile(number ids.Inode) (sorted predecessors) {
 	for _, p := range all {
 		if p.MayHaveFile(number) {

@@ -3,6 +3,7 @@ package fuse
 import (
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -68,9 +69,13 @@ func (fs *fileSystem) mayBelongToDatabase(number ids.Inode) bool {
 	return isUsed && i.file.MayBelongToDatabase() && fs.needsOwnNode(number)
 }
 
-// recordUpdateOpen notes a LOOKUP or an OPEN of a read-write open. The kernel repeats an open only once, so its
-// requests must reach one process.
-func (n *kernelNode) recordUpdateOpen() { n.lastUpdateOpen.Store(new(time.Now())) }
+// recordUpdateOpen notes the LOOKUP or OPEN of an open with flags, if that is read-write. The kernel repeats an open
+// only once, so its requests must reach one process.
+func (n *kernelNode) recordUpdateOpen(flags int) {
+	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
+		n.lastUpdateOpen.Store(new(time.Now()))
+	}
+}
 
 func (n *kernelNode) mayHaveUpdateOpen() bool {
 	last := n.lastUpdateOpen.Load()

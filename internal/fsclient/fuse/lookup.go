@@ -180,9 +180,7 @@ func (fs *fileSystem) replyWithEntry(
 		if tracked.openedState = state; openfile.IsWritable(flags) {
 			tracked.openedState = metaclient.State{}
 		}
-		if flags&syscall.O_ACCMODE == syscall.O_RDWR {
-			n.recordUpdateOpen()
-		}
+		n.recordUpdateOpen(flags)
 	}
 	if call.IsStatByPath() || call == (systemcall.Call{}) {
 		tracked.examinedInode = i.number

@@ -72,7 +72,8 @@ func TestRevalidationRefusesAnOldAtime(t *testing.T) {
 	oldHash := leasepb.HashAttributes(f.cluster.GetAttributes(file))
 	revalidateFile := func(holder uint64) []uint64 {
 		update, err := f.Extend(&leasepb.ExtendRequest{
-			Lease: &namespacepb.LeaseRequest{Holder: holder}, StaleInodes: []uint64{file}, AttributeHashes: []uint64{oldHash},
+			Lease:       &namespacepb.LeaseRequest{Holder: holder},
+			StaleInodes: []uint64{file}, AttributeHashes: []uint64{oldHash},
 		})
 		require.NoError(t, err)
 		return update.GetRevalidatedInodes()
