@@ -22,7 +22,8 @@ type groupPlanner struct {
 	// replicaCounts and leaderCounts are keyed by node id.
 	replicaCounts, leaderCounts map[uint32]int
 	// targetSize is the number of replicas that each group should have.
-	targetSize int
+	targetSize      int
+	areDrainsPaused bool
 
 	load *LeaderLoad
 	// nodeRates has the requests per second of each node's leaders. Above overloadRate a node is overloaded.
@@ -77,13 +78,23 @@ func newGroupPlanner(layout *controlpb.MetadataLayout, current nodehealth.Snapsh
 	for _, group := range layout.Groups {
 		planner.countGroup(group.NodeIds, 1)
 	}
-	planner.targetSize = GetTargetGroupSize(layout)
+	planner.targetSize, planner.areDrainsPaused = GetTargetGroupSize(layout), areDrainsPaused(layout)
 	return planner
 }
 
-// GetTargetGroupSize returns the number of replicas that each group can have on the active nodes.
+// GetTargetGroupSize returns the number of replicas that each group can have on the nodes that accept replicas.
 func GetTargetGroupSize(layout *controlpb.MetadataLayout) int {
-	return min(int(layout.GetReplicaCount()), countActiveNodes(layout))
+	nodeCount := countActiveNodes(layout)
+	if areDrainsPaused(layout) {
+		nodeCount = min(len(slices.DeleteFunc(slices.Clone(layout.GetNodes()), (*controlpb.MetadataNode).IsRemoved)),
+			minMetadataNodeCount)
+	}
+	return min(int(layout.GetReplicaCount()), nodeCount)
+}
+
+// areDrainsPaused reports whether the groups need the draining nodes, because others were removed after the drain began.
+func areDrainsPaused(layout *controlpb.MetadataLayout) bool {
+	return countActiveNodes(layout) < minMetadataNodeCount
 }
 
 func countActiveNodes(layout *controlpb.MetadataLayout) (activeCount int) {
@@ -104,7 +115,7 @@ func (p *groupPlanner) countGroup(members []uint32, increment int) {
 
 // planStep returns the next members of a settled group, or nil.
 func (p *groupPlanner) planStep(group int, members []uint32) []uint32 {
-	if planned := p.replaceMember(members, stateDraining); planned != nil {
+	if planned := p.replaceMember(members, stateDraining); planned != nil && !p.areDrainsPaused {
 		return planned
 	}
 	if len(members) < p.targetSize {
@@ -123,7 +134,8 @@ func (p *groupPlanner) planStep(group int, members []uint32) []uint32 {
 }
 
 func (p *groupPlanner) isEligible(id uint32) bool {
-	return p.layout.FindNode(id).State == stateActive && p.isUp[id-1]
+	state := p.layout.FindNode(id).State
+	return (state == stateActive || state == stateDraining && p.areDrainsPaused) && p.isUp[id-1]
 }
 
 func (p *groupPlanner) canLead(id uint32) bool {

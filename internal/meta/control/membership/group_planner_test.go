@@ -124,3 +124,14 @@ func TestReplicasSpreadOverFailureDomains(t *testing.T) {
 		require.Equal(t, 3, planner.countDomains(group.NodeIds), "group %d", id)
 	}
 }
+
+func TestDrainPausesWhileFewerThanThreeNodesAreActive(t *testing.T) {
+	layout := newLayout(4, 0)
+	layout.Nodes[0].State, layout.Nodes[3].State = stateDraining, stateRemoved
+	planner := rebalanceFully(t, layout, 4)
+	require.Equal(t, map[uint32]int{1: 17, 2: 17, 3: 17}, planner.replicaCounts)
+
+	layout = planner.layout
+	layout.Nodes = append(layout.Nodes, &controlpb.MetadataNode{Id: 5})
+	require.Equal(t, map[uint32]int{2: 17, 3: 17, 5: 17}, rebalanceFully(t, layout, 4).replicaCounts)
+}

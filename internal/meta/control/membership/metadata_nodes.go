@@ -81,7 +81,7 @@ func (e *Editor) SetMetadataState(
 				id, request.Name)
 		}
 	}
-	if request.State == stateRemoved && node.State == stateActive && otherActiveCount < minMetadataNodeCount &&
+	if request.State == stateRemoved && node.State != stateRemoved && otherActiveCount < minMetadataNodeCount &&
 		int(node.Id) <= len(current.IsMetadataUp) && current.IsMetadataUp[node.Id-1] {
 		return fserr.New(fserr.Invalid,
 			"removing the running node %q would leave %d metadata nodes, expected at least %d; add a node first",
