@@ -57,6 +57,11 @@ type backupOutput struct {
 
 func (o backupOutput) Sync() error { return o.file.Sync() }
 
+func (o backupOutput) Reset() error {
+	_, err := o.file.Seek(0, io.SeekStart)
+	return errors.Join(err, o.file.Truncate(0))
+}
+
 func newBackupCreateCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "create FILE",

@@ -21,6 +21,8 @@ func (interrupt interruptedOutput) Write([]byte) (int, error) {
 
 func (interruptedOutput) Sync() error { return nil }
 
+func (interruptedOutput) Reset() error { return nil }
+
 func TestClusterReleasesTheBackupOfAKilledCommand(t *testing.T) {
 	f := startSmallFixture(t)
 	writeFiles(t, f.Connect(t), "/data", 1)

@@ -44,7 +44,9 @@ func (s *Service) getBackupTimestamp() float64 {
 		}
 		var newestNanoseconds int64
 		for _, backup := range backups {
-			newestNanoseconds = max(newestNanoseconds, backup.TimeNanoseconds)
+			if backup.IsConfirmed() {
+				newestNanoseconds = max(newestNanoseconds, backup.TimeNanoseconds)
+			}
 		}
 		seconds = min(seconds, time.Duration(newestNanoseconds).Seconds())
 	}

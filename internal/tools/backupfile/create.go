@@ -45,6 +45,8 @@ type Output interface {
 	io.Writer
 	// Sync makes the written bytes durable.
 	Sync() error
+	// Reset discards the written bytes.
+	Reset() error
 }
 
 // Create writes a consistent copy of the running cluster's metadata to output,
@@ -65,10 +67,11 @@ func Create(ctx context.Context, client *controlclient.Client, output Output) (S
 	defer session.Close()
 	for attempt := 0; ; attempt++ {
 		current, err := takeCut(ctx, client, session.ID(), firstCutDelay<<attempt)
-		canRetry := fserr.Is(err, fserr.Conflict) || fserr.Is(err, fserr.Unavailable)
 		if err == nil {
 			err = current.writeFile(ctx, client, output)
 		}
+		// The snapshot of a shard ends with its node, so only a new cut can continue.
+		canRetry := fserr.Is(err, fserr.Conflict) || fserr.Is(err, fserr.Unavailable)
 		if err == nil {
 			err = confirmBackup(ctx, client, current.backup)
 		}
@@ -80,6 +83,9 @@ func Create(ctx context.Context, client *controlclient.Client, output Output) (S
 		cancel()
 		if !canRetry || releaseErr != nil || ctx.Err() != nil || attempt == maxAttemptCount-1 {
 			return Summary{}, errors.Join(err, releaseErr)
+		}
+		if err := output.Reset(); err != nil {
+			return Summary{}, err
 		}
 	}
 }

@@ -17,8 +17,8 @@ import (
 type Summary struct {
 	ID   string    `json:"id"`
 	Time time.Time `json:"time"`
-	// IsPartial means that only some shards hold the backup's blocks, because
-	// its creation or its release was interrupted.
+	// IsPartial means that the backup's file is not confirmed as complete, or that only some shards
+	// hold its blocks.
 	IsPartial bool `json:"partial"`
 	// IsInherited means that the hold came with the restore of a later backup. If the lost
 	// cluster had released it, its blocks may be gone.
@@ -45,7 +45,8 @@ func List(ctx context.Context, client *controlclient.Client) ([]Summary, error) 
 	summaries := []Summary{}
 	for _, shardHolds := range holds {
 		summary := newSummary(shardHolds[0])
-		summary.IsPartial = len(shardHolds) < len(clusterMap.GetShards())
+		summary.IsPartial = len(shardHolds) < len(clusterMap.GetShards()) ||
+			!slices.ContainsFunc(shardHolds, (*backuppb.Backup).IsConfirmed)
 		summaries = append(summaries, summary)
 	}
 	slices.SortFunc(summaries, func(a, b Summary) int { return a.Time.Compare(b.Time) })

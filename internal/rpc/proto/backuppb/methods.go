@@ -22,3 +22,6 @@ var (
 
 // FormatID returns the id of a backup as operators see it.
 func FormatID(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+// IsConfirmed reports whether the shard has logged that the backup's file is complete.
+func (x *Backup) IsConfirmed() bool { return x.CreatorSession == 0 }
