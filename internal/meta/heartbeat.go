@@ -67,6 +67,7 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 
 		RegisteredNodeId: n.registeredNodeID,
 		DiskId:           n.host.GetDiskID(),
+		HighestGroupId:   n.getHighestGroupID(),
 		ConfirmedNs:      n.control.Confirmation.GetTimeNs(),
 	})
 	if fserr.Is(err, fserr.Invalid) {

@@ -34,6 +34,9 @@ func (c splitCluster) GetSplit() *controlpb.ShardSplit {
 func (c splitCluster) CheckCommit(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, commitCheckTimeout)
 	defer cancel()
+	if err := c.CommitSplit(ctx, &controlpb.CommitSplitRequest{IsProbe: true}); err != nil {
+		return err
+	}
 	_, err := c.client.RefreshMap(ctx)
 	return err
 }
@@ -55,8 +58,17 @@ func (c splitCluster) Import(ctx context.Context, request *shardpb.ImportRequest
 // createSplitTarget creates this node's replica of the shard that the map plans, if it is one of its first members.
 func (n *Node) createSplitTarget(ctx context.Context) error {
 	current := n.client.GetMap()
-	if current == nil || current.Record().Metadata.Split == nil {
+	if current == nil || len(current.Record().Metadata.Split.GetNodeIds()) == 0 {
 		return nil
 	}
 	return n.host.CreateGroup(ctx, shardsplit.DescribeTargetGroup(current.Record().Metadata))
+}
+
+func (n *Node) getHighestGroupID() (highest uint32) {
+	for _, group := range n.host.ListGroups() {
+		if group.GetStatus().HasReplica {
+			highest = max(highest, uint32(group.GetID()))
+		}
+	}
+	return highest
 }

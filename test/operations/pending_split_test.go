@@ -39,6 +39,10 @@ func (f fixture) startPendingSplit() {
 		writeFiles(f.t, files, fmt.Sprint("/", index), 1)
 	}
 	f.requireHealthy()
+	f.planPendingSplit(files)
+}
+
+func (f fixture) planPendingSplit(files *client.Client) {
 	f.setProjectChangePhase(files, namespacepb.ProjectChange_PHASE_WALKING)
 	request := &controlpb.GrowShardsRequest{ShardCount: 2}
 	_, err := controlclient.Call(f.t.Context(), clientcore.Get(files).Control, controlpb.GrowShards, request)
@@ -136,4 +140,68 @@ func TestOldBackupCommandIsRefusedDuringGrowth(t *testing.T) {
 	router := clientcore.Get(f.Connect(t)).Control.GetRouter()
 	_, err := leaderclient.Call(t.Context(), router, 1, backuppb.Prepare, request)
 	require.ErrorContains(t, err, "too old to back up")
+}
+
+// loseSplitPlan leaves the Raft group of a split that the control group has forgotten. No shard loses a replica.
+// duringOutage runs while the control group has no majority.
+func loseSplitPlan(t *testing.T, duringOutage func(fixture, *client.Client)) fixture {
+	t.Parallel()
+	f := fixture{testcluster.Start(t, testcluster.Options{
+		MetaCount: 6, StorageCount: 3,
+		Configure: func(_ localcluster.Node, file *config.File) { file.Meta.ShardCount, file.Meta.ReplicaCount = 1, 3 },
+	}), t}
+	files := f.Connect(t)
+	var layout *controlpb.MetadataLayout
+	f.waitUntil("the control group and the shard share no node", func() bool {
+		layout = f.readLayout(files)
+		nodeIDs := slices.Concat(layout.Groups[0].NodeIds, layout.Groups[1].NodeIds)
+		return len(slices.Compact(slices.Sorted(slices.Values(nodeIDs)))) == 6
+	})
+	for index := range directoryCount {
+		writeFiles(t, files, fmt.Sprint("/", index), 1)
+	}
+	f.requireHealthy()
+	members := f.findMetadataNodes(layout, layout.Groups[0].NodeIds)
+	require.NoError(t, f.KillNodes(members[:1]))
+	f.planPendingSplit(files)
+	f.destroyNodes(members[1:])
+	duringOutage(f, files)
+	f.startNodes(members)
+	f.waitUntilStatusContains("holds a group that has lost its majority")
+	f.waitUntil("the cluster is healthy", func() bool {
+		f.RunCommand("node", "declare-lost", members[1].Address, members[2].Address)
+		return f.RunCommand("status", "--wait", "3s").ExitCode == 0
+	})
+	return f
+}
+
+func TestSplitReusesTheGroupOfALostPlan(t *testing.T) {
+	f := loseSplitPlan(t, func(fixture, *client.Client) {})
+	files := f.Connect(t)
+	layout := f.readLayout(files)
+	require.Nil(t, layout.Split)
+	members := f.findMetadataNodes(layout, layout.Groups[1].NodeIds)
+	f.RequireCommand("node", "drain", members[0].Name, "--wait")
+
+	f.planPendingSplit(files)
+	require.Empty(t, f.readLayout(files).Split.NodeIds, "these nodes would create a second group 2")
+	f.finishPendingSplit(files)
+	f.requireHealthy()
+	for index := range directoryCount {
+		f.requireFiles(fmt.Sprint("/", index), 1)
+	}
+}
+
+// The source copies during the outage, and waits for the control group before it freezes.
+func TestSourceAbandonsTheAttemptOfALostPlan(t *testing.T) {
+	f := loseSplitPlan(t, func(f fixture, files *client.Client) {
+		f.setProjectChangePhase(files, namespacepb.ProjectChange_PHASE_FINISHED)
+	})
+	writeFiles(t, f.Connect(t), "/later", 5)
+	f.RequireCommand("shard", "grow", "--count", "2")
+	f.requireHealthy()
+	f.requireFiles("/later", 5)
+	for index := range directoryCount {
+		f.requireFiles(fmt.Sprint("/", index), 1)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -33,6 +34,9 @@ func (l *leader) commitSplit(
 	ctx context.Context, request *controlpb.CommitSplitRequest,
 ) (*controlpb.CommitSplitResponse, error) {
 	return &controlpb.CommitSplitResponse{}, l.editMap(ctx, func(editor *membership.Editor) error {
+		if request.IsProbe {
+			return l.checkRecovered()
+		}
 		return editor.CommitSplit(request)
 	})
 }
@@ -65,6 +69,12 @@ func (l *leader) beginSplit(editor *membership.Editor) error {
 	if !current.IsGroupSettled(int(source)) {
 		return fmt.Errorf("shard %d has no leader, or its replicas are moving", source)
 	}
+	if hasTarget, err := l.findLostTarget(editor.Next); err != nil {
+		return err
+	} else if hasTarget {
+		editor.BeginSplitIntoExistingGroup(source)
+		return nil
+	}
 	return editor.BeginSplit(source, func(nodeID uint32) (uint64, error) {
 		switch report, mayRun := l.nodes.GetMetadataReport(nodeID, l.getElapsed()); {
 		case !mayRun || report.GetDiskId() == 0 || report.NodeId != nodeID:
@@ -75,6 +85,34 @@ func (l *leader) beginSplit(editor *membership.Editor) error {
 			return report.DiskId, nil
 		}
 	})
+}
+
+// findLostTarget reports whether the next group id belongs to the target of a split that a recovery has removed from the
+// map. A second Raft group with that id would compete with it.
+func (l *leader) findLostTarget(clusterMap *controlpb.ClusterMap) (isFound bool, _ error) {
+	layout, target := clusterMap.Metadata, uint32(len(clusterMap.Metadata.Groups))
+	if clusterMap.RecoveryVersion == 0 {
+		return false, nil
+	}
+	if clusterMap.GetClusterVersion() < version.Format8 {
+		return false, errors.New("after a recovery from lost disks, a split needs cluster version 8; upgrade all servers")
+	}
+	var holders []string
+	for _, node := range layout.Nodes {
+		switch report, mayRun := l.nodes.GetMetadataReport(node.Id, l.getElapsed()); {
+		case node.IsRemoved() && !mayRun:
+		case report.GetHighestGroupId() >= target:
+			holders = append(holders, node.Name)
+		// With an earlier map, the node could still create its replica.
+		case !node.IsRemoved() && report.GetKnownMapVersion() < clusterMap.RecoveryVersion:
+			return false, fmt.Errorf("metadata node %s is down, and may have the group of a lost split", node.Name)
+		}
+	}
+	if len(holders) > 0 && !l.nodes.HasLeader(target, l.getElapsed()) {
+		return false, fmt.Errorf("group %d of a lost split has no leader; start its nodes, or empty the disks of %s "+
+			"one at a time", target, strings.Join(holders, ", "))
+	}
+	return len(holders) > 0, nil
 }
 
 // describeGrowth returns nil unless more shards are planned.

@@ -20,7 +20,8 @@ func (m *Machine) EncodeCommand(command *shardpb.Command, timeNs int64) ([]byte,
 	if command.GetSplitShard() != nil {
 		command.FormatVersion = max(command.FormatVersion, uint32(version.Format7))
 	}
-	if len(command.GetSplitShard().GetImport().GetValuePrefix()) > 0 {
+	if request := command.GetSplitShard().GetImport(); len(request.GetValuePrefix()) > 0 ||
+		request.GetRecoveryVersion() != 0 {
 		command.FormatVersion = max(command.FormatVersion, uint32(version.Format8))
 	}
 	command.TimeNs = timeNs

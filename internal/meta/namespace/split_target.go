@@ -13,14 +13,18 @@ import (
 
 func (e *execution) importKeys(request *shardpb.ImportRequest) error {
 	state, err := readRecord[shardpb.ImportState](e.batch, e.makeKey(tableImport))
+	order := cmp.Or(
+		cmp.Compare(request.RecoveryVersion, state.GetRecoveryVersion()),
+		cmp.Compare(request.Attempt, state.GetAttempt()))
 	switch {
 	case err != nil:
 		return err
-	case e.shard != nil || request.Attempt < state.GetAttempt():
+	case e.shard != nil || order < 0:
 		return fserr.New(fserr.Conflict, "attempt %d at filling shard %d has ended", request.Attempt, e.machine.group)
-	case request.Attempt > state.GetAttempt() && request.Sequence == 0:
-		state, err = &shardpb.ImportState{Attempt: request.Attempt}, e.deleteAllKeys()
-	case request.Attempt > state.GetAttempt() || request.Sequence > state.GetNextSequence():
+	case order > 0 && request.Sequence == 0:
+		state = &shardpb.ImportState{Attempt: request.Attempt, RecoveryVersion: request.RecoveryVersion}
+		err = e.deleteAllKeys()
+	case order > 0 || request.Sequence > state.GetNextSequence():
 		return fserr.New(fserr.Conflict, "request %d of attempt %d is out of order", request.Sequence, request.Attempt)
 	}
 	if err == nil && request.Sequence == state.NextSequence {

@@ -1,6 +1,7 @@
 package shardsplit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ type attempt struct {
 	*Source
 	*copier
 	number uint64
+	plan   *controlpb.ShardSplit
 }
 
 // runAttempt returns nil once the split is prepared.
@@ -42,11 +44,14 @@ func (s *Source) runAttempt(ctx context.Context, plan *controlpb.ShardSplit) err
 		return err
 	}
 	split.Attempt = begun.SplitAttempt
-	a := &attempt{Source: s, copier: newCopier(s.options, split), number: split.Attempt}
+	a := &attempt{Source: s, copier: newCopier(s.options, split, plan.RecoveryVersion), number: split.Attempt, plan: plan}
 	removeObserver := s.options.Replica.AddWriteObserver(a.changes.recordBatch)
 	defer removeObserver()
 	for isComplete := false; !isComplete; {
 		a.reportState("copying")
+		if err := a.checkPlan(); err != nil {
+			return err
+		}
 		if isComplete, err = a.sendNextPage(ctx); err != nil {
 			return err
 		}
@@ -67,12 +72,23 @@ func (s *Source) checkSplittable() error {
 	return namespace.CheckSplittable(s.options.Replica.GetShardRecord(), s.options.Runtime.Now())
 }
 
+// checkPlan fails once a recovery has removed or replaced the plan, whose commit would be refused or move other slots.
+func (a *attempt) checkPlan() error {
+	if !a.options.Cluster.GetSplit().IsSamePlan(a.plan) {
+		return fmt.Errorf("the plan of the split into shard %d has changed", a.plan.Target)
+	}
+	return nil
+}
+
 func (a *attempt) reportState(state string) { a.setProgress(a.split.Target, a.copiedBytes, state) }
 
 // freezeWhenReady keeps the target current until the shard is frozen.
 func (a *attempt) freezeWhenReady(ctx context.Context) error {
 	runtime := a.options.Runtime
 	for nextDrain := time.Duration(0); ; {
+		if err := a.checkPlan(); err != nil {
+			return err
+		}
 		sentCount, err := a.sendChanges(ctx)
 		if err != nil {
 			return err
@@ -87,7 +103,7 @@ func (a *attempt) freezeWhenReady(ctx context.Context) error {
 		case !a.options.Replica.ShortenLeases():
 			err = errors.New("long leases have not expired")
 		default:
-			if err = a.options.Cluster.CheckCommit(ctx); err == nil {
+			if err = cmp.Or(a.options.Cluster.CheckCommit(ctx), a.checkPlan()); err == nil {
 				// After an error, the record may show a freeze before the writes of its batch are observed.
 				if err = a.drainAndFreeze(ctx); err == nil || a.options.Replica.GetShardRecord().IsFrozen() {
 					return err

@@ -85,13 +85,13 @@ type copier struct {
 	copiedBytes  uint64
 }
 
-func newCopier(options Options, split *shardpb.SourceSplit) *copier {
+func newCopier(options Options, split *shardpb.SourceSplit, recoveryVersion uint64) *copier {
 	prefix := statestore.GetKeyPrefix(options.Group)
 	return &copier{
 		database: options.Database, cluster: options.Cluster, pageBytes: cmp.Or(options.PageBytes, defaultPageBytes),
 		split: split, prefix: prefix, nextKey: prefix,
 		changes: &changeSet{split: split, keys: make(map[string]struct{})},
-		request: &shardpb.ImportRequest{Group: split.Target, Attempt: split.Attempt},
+		request: &shardpb.ImportRequest{Group: split.Target, Attempt: split.Attempt, RecoveryVersion: recoveryVersion},
 
 		allowsValuePrefixes: options.Replica.GetFormat() >= version.Format8,
 	}
@@ -191,6 +191,7 @@ func (c *copier) sendRequest(ctx context.Context) (*shardpb.MovedUsage, error) {
 		for _, prefix := range prefixes {
 			request := &shardpb.ImportRequest{
 				Group: sent.Group, Attempt: sent.Attempt, Sequence: sent.Sequence, ValuePrefix: prefix,
+				RecoveryVersion: sent.RecoveryVersion,
 			}
 			if _, err := c.cluster.Import(ctx, request); err != nil {
 				return nil, fmt.Errorf("copy part of a large record to shard %d: %w", sent.Group, err)
@@ -198,7 +199,9 @@ func (c *copier) sendRequest(ctx context.Context) (*shardpb.MovedUsage, error) {
 			sent.Sequence++
 		}
 	}
-	c.request = &shardpb.ImportRequest{Group: sent.Group, Attempt: sent.Attempt, Sequence: sent.Sequence + 1}
+	c.request = &shardpb.ImportRequest{
+		Group: sent.Group, Attempt: sent.Attempt, Sequence: sent.Sequence + 1, RecoveryVersion: sent.RecoveryVersion,
+	}
 	c.copiedBytes, c.requestBytes = c.copiedBytes+uint64(c.requestBytes), 0
 	response, err := c.cluster.Import(ctx, sent)
 	if err != nil {

@@ -45,7 +45,7 @@ const (
 type Cluster interface {
 	// GetSplit returns the split in the node's cluster map, or nil. It must not block.
 	GetSplit() *controlpb.ShardSplit
-	// CheckCommit fails if CommitSplit would probably fail now, and so prolong a freeze.
+	// CheckCommit fails if CommitSplit would probably fail now, and so prolong a freeze. It also updates GetSplit.
 	CheckCommit(ctx context.Context) error
 	CommitSplit(ctx context.Context, request *controlpb.CommitSplitRequest) error
 	Import(ctx context.Context, request *shardpb.ImportRequest) (*shardpb.MovedUsage, error)

@@ -56,10 +56,7 @@ func ChooseSplitSource(layout *controlpb.MetadataLayout, inodeCounts []int64) id
 // BeginSplit plans a split of source onto its own nodes, from which RebalanceGroups later moves replicas. getDiskID
 // fails for a node that cannot take a replica now.
 func (e *Editor) BeginSplit(source ids.GroupID, getDiskID func(nodeID uint32) (uint64, error)) error {
-	layout := e.Next.Metadata
-	split := &controlpb.ShardSplit{
-		Source: uint32(source), Target: uint32(len(layout.Groups)), SlotBitmap: chooseMovedSlots(layout, source),
-	}
+	layout, split := e.Next.Metadata, e.planSplit(source)
 	split.NodeIds = (&controlpb.MetadataLayout{Groups: layout.Groups, Split: split}).ListPlannedMembers(split.Target)
 	for _, id := range split.NodeIds {
 		diskID, err := getDiskID(id)
@@ -71,6 +68,20 @@ func (e *Editor) BeginSplit(source ids.GroupID, getDiskID func(nodeID uint32) (u
 	}
 	e.EditMetadata().Split = split
 	return nil
+}
+
+// BeginSplitIntoExistingGroup plans a split for which no node creates a group. The target's leader moves the group to
+// the nodes of source, and the import deletes its keys.
+func (e *Editor) BeginSplitIntoExistingGroup(source ids.GroupID) {
+	e.EditMetadata().Split = e.planSplit(source)
+}
+
+func (e *Editor) planSplit(source ids.GroupID) *controlpb.ShardSplit {
+	layout := e.Next.Metadata
+	return &controlpb.ShardSplit{
+		Source: uint32(source), Target: uint32(len(layout.Groups)), SlotBitmap: chooseMovedSlots(layout, source),
+		RecoveryVersion: e.Next.RecoveryVersion,
+	}
 }
 
 // chooseMovedSlots takes every second slot of source, because hash buckets and partitions use consecutive ones. The

@@ -187,6 +187,14 @@ func (t *Tracker) GetMetadataReport(id uint32, now time.Duration) (*controlpb.Me
 	return last.report, now-last.at <= t.heartbeatTimeout
 }
 
+// HasLeader reports whether a leader of the group, which the map may lack, has reported recently.
+func (t *Tracker) HasLeader(group uint32, now time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last, isKnown := t.groups[group]
+	return isKnown && now-last.at <= t.heartbeatTimeout
+}
+
 // ReliesOnReportBefore reports whether a node counts as up by a heartbeat that it may have sent before startTime.
 func (t *Tracker) ReliesOnReportBefore(startTime, now time.Duration) bool {
 	t.mu.Lock()

@@ -1484,9 +1484,11 @@ type MetadataHeartbeatRequest struct {
 	// When a storage node first confirmed the metadata to the running metadata nodes, or 0. Absent in release 0.5.0.
 	ConfirmedNs int64 `protobuf:"varint,21,opt,name=confirmed_ns,json=confirmedNs,proto3" json:"confirmed_ns,omitempty"`
 	// From format 7: the id of the node's Raft directory, for ShardSplit.disk_ids.
-	DiskId        uint64 `protobuf:"fixed64,70,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskId uint64 `protobuf:"fixed64,70,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// From format 8: the highest id of a group of which the node has a replica.
+	HighestGroupId uint32 `protobuf:"varint,81,opt,name=highest_group_id,json=highestGroupId,proto3" json:"highest_group_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MetadataHeartbeatRequest) Reset() {
@@ -1620,6 +1622,13 @@ func (x *MetadataHeartbeatRequest) GetConfirmedNs() int64 {
 func (x *MetadataHeartbeatRequest) GetDiskId() uint64 {
 	if x != nil {
 		return x.DiskId
+	}
+	return 0
+}
+
+func (x *MetadataHeartbeatRequest) GetHighestGroupId() uint32 {
+	if x != nil {
+		return x.HighestGroupId
 	}
 	return 0
 }
@@ -2242,7 +2251,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x10recovery_version\x18\b \x01(\x04R\x0frecoveryVersion\"p\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
-	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xf2\x04\n" +
+	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\x9c\x05\n" +
 	"\x18MetadataHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2259,7 +2268,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0ffollowed_groups\x18\x0f \x03(\v2\x1b.vulcan.control.GroupReportR\x0efollowedGroups\x12,\n" +
 	"\x12registered_node_id\x18\x14 \x01(\rR\x10registeredNodeId\x12!\n" +
 	"\fconfirmed_ns\x18\x15 \x01(\x03R\vconfirmedNs\x12\x17\n" +
-	"\adisk_id\x18F \x01(\x06R\x06diskId\"\x9e\x03\n" +
+	"\adisk_id\x18F \x01(\x06R\x06diskId\x12(\n" +
+	"\x10highest_group_id\x18Q \x01(\rR\x0ehighestGroupId\"\x9e\x03\n" +
 	"\x12MetadataDiskReport\x12'\n" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x15\n" +
 	"\x06is_low\x18\x02 \x01(\bR\x05isLow\x12\x17\n" +

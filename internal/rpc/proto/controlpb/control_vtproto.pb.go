@@ -413,6 +413,7 @@ func (m *MetadataHeartbeatRequest) CloneVT() *MetadataHeartbeatRequest {
 	r.RegisteredNodeId = m.RegisteredNodeId
 	r.ConfirmedNs = m.ConfirmedNs
 	r.DiskId = m.DiskId
+	r.HighestGroupId = m.HighestGroupId
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -1283,6 +1284,9 @@ func (this *MetadataHeartbeatRequest) EqualVT(that *MetadataHeartbeatRequest) bo
 		return false
 	}
 	if this.DiskId != that.DiskId {
+		return false
+	}
+	if this.HighestGroupId != that.HighestGroupId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2752,6 +2756,13 @@ func (m *MetadataHeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestGroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestGroupId))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.DiskId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskId))
@@ -3905,6 +3916,9 @@ func (m *MetadataHeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.DiskId != 0 {
 		n += 10
+	}
+	if m.HighestGroupId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestGroupId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7701,6 +7715,25 @@ func (m *MetadataHeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DiskId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestGroupId", wireType)
+			}
+			m.HighestGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestGroupId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

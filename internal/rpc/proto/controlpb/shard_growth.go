@@ -54,3 +54,9 @@ func (x *MetadataLayout) DivideSlots(shardCount int) []uint32 {
 	}
 	return divided
 }
+
+// IsSamePlan reports whether x, which may be nil, and other describe the same split.
+func (x *ShardSplit) IsSamePlan(other *ShardSplit) bool {
+	return x.GetSource() == other.Source && x.GetTarget() == other.Target &&
+		x.GetRecoveryVersion() == other.RecoveryVersion
+}

@@ -35,9 +35,12 @@ type ShardSplit struct {
 	NodeIds []uint32 `protobuf:"varint,4,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	DiskIds []uint64 `protobuf:"fixed64,5,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
 	// The members' addresses at the time of the plan, so that their first log entries are equal.
-	Addresses     []string `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Addresses []string `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// From format 8: ClusterMap.recovery_version. If it is set, the lists above may be empty: the target is then the
+	// existing group of a split that the control group has lost.
+	RecoveryVersion uint64 `protobuf:"varint,7,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardSplit) Reset() {
@@ -110,6 +113,13 @@ func (x *ShardSplit) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *ShardSplit) GetRecoveryVersion() uint64 {
+	if x != nil {
+		return x.RecoveryVersion
+	}
+	return 0
 }
 
 // SplitProgress is what the leader of a source reports.
@@ -339,8 +349,10 @@ type CommitSplitRequest struct {
 	Target uint32                 `protobuf:"varint,1,opt,name=target,proto3" json:"target,omitempty"`
 	// The target has lost no commit of its complete import up to this generation of its Raft term.
 	TargetGeneration uint64 `protobuf:"varint,2,opt,name=target_generation,json=targetGeneration,proto3" json:"target_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The request has no target, and fails if the control group may have lost the plan.
+	IsProbe       bool `protobuf:"varint,3,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitSplitRequest) Reset() {
@@ -387,6 +399,13 @@ func (x *CommitSplitRequest) GetTargetGeneration() uint64 {
 	return 0
 }
 
+func (x *CommitSplitRequest) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
+}
+
 type CommitSplitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -427,7 +446,7 @@ var File_controlpb_shard_growth_proto protoreflect.FileDescriptor
 
 const file_controlpb_shard_growth_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccontrolpb/shard_growth.proto\x12\x0evulcan.control\"\xb1\x01\n" +
+	"\x1ccontrolpb/shard_growth.proto\x12\x0evulcan.control\"\xdc\x01\n" +
 	"\n" +
 	"ShardSplit\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
@@ -436,7 +455,8 @@ const file_controlpb_shard_growth_proto_rawDesc = "" +
 	"slotBitmap\x12\x19\n" +
 	"\bnode_ids\x18\x04 \x03(\rR\anodeIds\x12\x19\n" +
 	"\bdisk_ids\x18\x05 \x03(\x06R\adiskIds\x12\x1c\n" +
-	"\taddresses\x18\x06 \x03(\tR\taddresses\"`\n" +
+	"\taddresses\x18\x06 \x03(\tR\taddresses\x12)\n" +
+	"\x10recovery_version\x18\a \x01(\x04R\x0frecoveryVersion\"`\n" +
 	"\rSplitProgress\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x14\n" +
@@ -450,10 +470,11 @@ const file_controlpb_shard_growth_proto_rawDesc = "" +
 	"\x11GrowShardsRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\"\x14\n" +
-	"\x12GrowShardsResponse\"Y\n" +
+	"\x12GrowShardsResponse\"t\n" +
 	"\x12CommitSplitRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12+\n" +
-	"\x11target_generation\x18\x02 \x01(\x04R\x10targetGeneration\"\x15\n" +
+	"\x11target_generation\x18\x02 \x01(\x04R\x10targetGeneration\x12\x19\n" +
+	"\bis_probe\x18\x03 \x01(\bR\aisProbe\"\x15\n" +
 	"\x13CommitSplitResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 
 var (

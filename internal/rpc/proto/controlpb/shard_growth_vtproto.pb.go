@@ -27,6 +27,7 @@ func (m *ShardSplit) CloneVT() *ShardSplit {
 	r := new(ShardSplit)
 	r.Source = m.Source
 	r.Target = m.Target
+	r.RecoveryVersion = m.RecoveryVersion
 	if rhs := m.SlotBitmap; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -138,6 +139,7 @@ func (m *CommitSplitRequest) CloneVT() *CommitSplitRequest {
 	r := new(CommitSplitRequest)
 	r.Target = m.Target
 	r.TargetGeneration = m.TargetGeneration
+	r.IsProbe = m.IsProbe
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -206,6 +208,9 @@ func (this *ShardSplit) EqualVT(that *ShardSplit) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RecoveryVersion != that.RecoveryVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -320,6 +325,9 @@ func (this *CommitSplitRequest) EqualVT(that *CommitSplitRequest) bool {
 	if this.TargetGeneration != that.TargetGeneration {
 		return false
 	}
+	if this.IsProbe != that.IsProbe {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -375,6 +383,11 @@ func (m *ShardSplit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryVersion))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Addresses) > 0 {
 		for iNdEx := len(m.Addresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -645,6 +658,16 @@ func (m *CommitSplitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsProbe {
+		i--
+		if m.IsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.TargetGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetGeneration))
 		i--
@@ -722,6 +745,9 @@ func (m *ShardSplit) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RecoveryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -807,6 +833,9 @@ func (m *CommitSplitRequest) SizeVT() (n int) {
 	}
 	if m.TargetGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetGeneration))
+	}
+	if m.IsProbe {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1083,6 +1112,25 @@ func (m *ShardSplit) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Addresses = append(m.Addresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryVersion", wireType)
+			}
+			m.RecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1573,6 +1621,26 @@ func (m *CommitSplitRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

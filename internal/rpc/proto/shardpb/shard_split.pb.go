@@ -217,9 +217,11 @@ type ImportRequest struct {
 	// The record of the frozen source. It is set in the last request only.
 	SourceRecord *ShardRecord `protobuf:"bytes,7,opt,name=source_record,json=sourceRecord,proto3" json:"source_record,omitempty"`
 	// Format 8: appended to ImportState.value_prefix. The request has no keys.
-	ValuePrefix   []byte `protobuf:"bytes,8,opt,name=value_prefix,json=valuePrefix,proto3" json:"value_prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ValuePrefix []byte `protobuf:"bytes,8,opt,name=value_prefix,json=valuePrefix,proto3" json:"value_prefix,omitempty"`
+	// Format 8: that of the plan. It orders attempts before `attempt` does, which a recovery can lower.
+	RecoveryVersion uint64 `protobuf:"varint,9,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ImportRequest) Reset() {
@@ -308,6 +310,13 @@ func (x *ImportRequest) GetValuePrefix() []byte {
 	return nil
 }
 
+func (x *ImportRequest) GetRecoveryVersion() uint64 {
+	if x != nil {
+		return x.RecoveryVersion
+	}
+	return 0
+}
+
 // ImportState is stored by a target until it serves.
 type ImportState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -315,9 +324,11 @@ type ImportState struct {
 	NextSequence uint64                 `protobuf:"varint,2,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	SourceRecord *ShardRecord           `protobuf:"bytes,3,opt,name=source_record,json=sourceRecord,proto3" json:"source_record,omitempty"`
 	// Format 8: the start of the last value of the next request with keys, if that exceeds the limit of a log entry.
-	ValuePrefix   []byte `protobuf:"bytes,4,opt,name=value_prefix,json=valuePrefix,proto3" json:"value_prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ValuePrefix []byte `protobuf:"bytes,4,opt,name=value_prefix,json=valuePrefix,proto3" json:"value_prefix,omitempty"`
+	// Format 8: that of the attempt's requests.
+	RecoveryVersion uint64 `protobuf:"varint,5,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ImportState) Reset() {
@@ -376,6 +387,13 @@ func (x *ImportState) GetValuePrefix() []byte {
 		return x.ValuePrefix
 	}
 	return nil
+}
+
+func (x *ImportState) GetRecoveryVersion() uint64 {
+	if x != nil {
+		return x.RecoveryVersion
+	}
+	return 0
 }
 
 // MovedUsage is the usage of the moved inodes. It answers the last ImportRequest.
@@ -447,7 +465,7 @@ const file_shardpb_shard_split_proto_rawDesc = "" +
 	"\x06finish\x18\x06 \x01(\bH\x00R\x06finish\x125\n" +
 	"\x06import\x18\a \x01(\v2\x1b.vulcan.shard.ImportRequestH\x00R\x06import\x12\x16\n" +
 	"\x05prune\x18\b \x01(\bH\x00R\x05pruneB\x06\n" +
-	"\x04step\"\x8d\x02\n" +
+	"\x04step\"\xb8\x02\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x1a\n" +
@@ -456,12 +474,14 @@ const file_shardpb_shard_split_proto_rawDesc = "" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12!\n" +
 	"\fdeleted_keys\x18\x06 \x03(\fR\vdeletedKeys\x12>\n" +
 	"\rsource_record\x18\a \x01(\v2\x19.vulcan.shard.ShardRecordR\fsourceRecord\x12!\n" +
-	"\fvalue_prefix\x18\b \x01(\fR\vvaluePrefix\"\xaf\x01\n" +
+	"\fvalue_prefix\x18\b \x01(\fR\vvaluePrefix\x12)\n" +
+	"\x10recovery_version\x18\t \x01(\x04R\x0frecoveryVersion\"\xda\x01\n" +
 	"\vImportState\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12>\n" +
 	"\rsource_record\x18\x03 \x01(\v2\x19.vulcan.shard.ShardRecordR\fsourceRecord\x12!\n" +
-	"\fvalue_prefix\x18\x04 \x01(\fR\vvaluePrefix\"j\n" +
+	"\fvalue_prefix\x18\x04 \x01(\fR\vvaluePrefix\x12)\n" +
+	"\x10recovery_version\x18\x05 \x01(\x04R\x0frecoveryVersion\"j\n" +
 	"\n" +
 	"MovedUsage\x12/\n" +
 	"\x06quotas\x18\x01 \x03(\v2\x17.vulcan.namespace.QuotaR\x06quotas\x12+\n" +

@@ -112,6 +112,7 @@ func (m *ImportRequest) CloneVT() *ImportRequest {
 	r.Attempt = m.Attempt
 	r.Sequence = m.Sequence
 	r.SourceRecord = m.SourceRecord.CloneVT()
+	r.RecoveryVersion = m.RecoveryVersion
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -163,6 +164,7 @@ func (m *ImportState) CloneVT() *ImportState {
 	r.Attempt = m.Attempt
 	r.NextSequence = m.NextSequence
 	r.SourceRecord = m.SourceRecord.CloneVT()
+	r.RecoveryVersion = m.RecoveryVersion
 	if rhs := m.ValuePrefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -425,6 +427,9 @@ func (this *ImportRequest) EqualVT(that *ImportRequest) bool {
 	if string(this.ValuePrefix) != string(that.ValuePrefix) {
 		return false
 	}
+	if this.RecoveryVersion != that.RecoveryVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -451,6 +456,9 @@ func (this *ImportState) EqualVT(that *ImportState) bool {
 		return false
 	}
 	if string(this.ValuePrefix) != string(that.ValuePrefix) {
+		return false
+	}
+	if this.RecoveryVersion != that.RecoveryVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -701,6 +709,11 @@ func (m *ImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.ValuePrefix) > 0 {
 		i -= len(m.ValuePrefix)
 		copy(dAtA[i:], m.ValuePrefix)
@@ -792,6 +805,11 @@ func (m *ImportState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.ValuePrefix) > 0 {
 		i -= len(m.ValuePrefix)
@@ -1002,6 +1020,9 @@ func (m *ImportRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RecoveryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1025,6 +1046,9 @@ func (m *ImportState) SizeVT() (n int) {
 	l = len(m.ValuePrefix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecoveryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1578,6 +1602,25 @@ func (m *ImportRequest) UnmarshalVT(dAtA []byte) error {
 				m.ValuePrefix = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryVersion", wireType)
+			}
+			m.RecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1737,6 +1780,25 @@ func (m *ImportState) UnmarshalVT(dAtA []byte) error {
 				m.ValuePrefix = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryVersion", wireType)
+			}
+			m.RecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
