@@ -18,14 +18,14 @@ and a restore into more shards fail on a table without a rule (`IsKeyCopied`, `D
 | Intents, decisions | Resolved before the repair | Drained before the freeze | None | Delay a finding | None |
 | Quotas | Limits from an intact shard (`TestDeclaredLossKeepsTheLimitsOfAnIntactShard`) | Divided | None | Not checked | None |
 | Snapshot series, mirrors | Roll back with their shard | By slot (`TestSplitKeepsCodedBlocksOfDeletedSnapshotTrees`) | Marked | Blocks (`TestLostSnapshotFailsFsckAndRestore`) | Reported as holders |
-| Backup holds | Never released as abandoned, but **a lost hold stays lost** | Marks stay with the source | Marked | `backup list` shows `partial` | Reported as holders |
+| Backup holds | Never released as abandoned. A possible loss suspends sweeps (`TestDeclaredLossKeepsTheBlocksOfALostBackup`) | Marks stay with the source | Marked | `backup list` shows `partial` | Reported as holders |
 | Import of a split | Its loss stops the cluster (`TestLostImportStopsRecoveryAndGarbageCollection`) | | A cycle that spans a split is discarded | `status` names the loss | Waits for the split |
-| Planned split | No second recovery (`TestPendingSplitCausesNoSecondRecovery`) | Follows its source (`TestPendingSplitOutlastsItsFirstMembers`) | None | `status` has its replicas | Waits for it |
+| Planned split | No second recovery (`TestPendingSplitCausesNoSecondRecovery`); the group of a lost plan is reused (`TestSplitReusesTheGroupOfALostPlan`) | Follows its source (`TestPendingSplitOutlastsItsFirstMembers`) | None | `status` has its replicas | Waits for it |
 | Slot table | A mismatch stops the cluster (`TestLostSplitStopsRecoveryAndGarbageCollection`) | Changed by the commit | Stops at a mismatch | `status` names it | None |
 | Limits, coding, certificates | Roll back with the control group; nodes report revocations again | None | None | None | None |
 
 ## Gaps
 
-- A backup's marks are stored only on the shard that they describe, so the recovery cannot rebuild a lost hold. The runbook asks for a new backup.
+- A backup's marks are stored only on the shard that they describe, so the recovery cannot rebuild a lost hold. GC waits for `gc resume`.
 - `fsck` does not find a seal that a recovery of 0.6.0 has broken. Its scans are not atomic, so a running `seal` looks the same.
 - A split that only the control group has lost could be rebuilt from the shards' slot bitmaps. That was not tried.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 func init() { registerCommand(groupAdmin, newGCCommand) }
@@ -49,5 +50,26 @@ Replaced and deleted versions that are younger than the retention are kept, for
 	}
 	run.Flags().DurationVar(&retention, "retention", 0,
 		"keep history for this long (default: the cluster's meta.retention)")
-	return newParentCommand("gc", "Control garbage collection", run)
+	return newParentCommand("gc", "Control garbage collection", run, newGCResumeCommand(options))
+}
+
+func newGCResumeCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "resume",
+		Short: "Delete blocks again after 'vulcan node declare-lost'",
+		Long: `A declared loss of disks can take the hold of a backup, so GC then deletes no blocks.
+Run this once you have decided not to restore such a backup. Each backup that
+'vulcan backup list' omits or shows as partial can then lose its blocks.`,
+		Example: "  vulcan gc resume",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
+				_, err := controlclient.Call(command.Context(), client, controlpb.ResumeGC, &controlpb.ResumeGCRequest{})
+				if err != nil {
+					return err
+				}
+				return options.printResult(struct{}{}, func(w io.Writer) { fmt.Fprintln(w, "GC deletes blocks.") })
+			})
+		},
+	}
 }

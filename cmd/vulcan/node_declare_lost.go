@@ -10,7 +10,8 @@ import (
 )
 
 const recoveryInstructions = "The cluster undoes the changes that have survived only in part.\n" +
-	"When 'vulcan status' is healthy, restart all clients and run 'vulcan fsck'."
+	"When 'vulcan status' is healthy, restart all clients and run 'vulcan fsck'.\n" +
+	"Then restore a backup, or run 'vulcan gc resume': until then, GC may delete no blocks."
 
 func newNodeDeclareLostCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{

@@ -71,7 +71,10 @@ func (l *leader) runCollector() {
 		l.logFailure("raise the epoch to the stamps of a lost cluster", l.raiseEpochToLostStamps())
 		start, shards := time.Now(), l.shards.listCurrent()
 		markStart, position := start, markPosition{}
-		cycle, err := gc.RunCycle(l.ctx, l, shards, retention, func(ctx context.Context) error {
+		getRetention := func() time.Duration { return l.gcCallers.selectRetention(retention, l.policy.Retention) }
+		// The early cycle deletes nothing, so that meta.gc_interval still protects the blocks of later backups.
+		isAuditOnly := !isRequested && l.isFirstAuditDue()
+		cycle, err := gc.RunCycle(l.ctx, l, shards, getRetention, func(ctx context.Context) error {
 			markStart = time.Now()
 			if err := l.trimHistory(ctx, shards); err != nil {
 				return err
@@ -96,6 +99,9 @@ func (l *leader) runCollector() {
 			cycle.DurationNanoseconds, cycle.IsRequested = int64(duration), isRequested
 			cycle.MapVersion = uint64(shards.clusterMap.Version())
 			l.setColdEpoch(cycle)
+			if isAuditOnly || l.getMap().GetIsSweepSuspended() {
+				cycle.Horizon, cycle.ColdEpoch = 0, 0
+			}
 			_, err = l.propose(l.ctx, &controlpb.Command{
 				Operation: &controlpb.Command_CompleteCycle{CompleteCycle: cycle},
 			})
@@ -105,7 +111,9 @@ func (l *leader) runCollector() {
 		}
 		l.metrics.recordCycle(duration, err)
 		if err == nil {
-			lastMark = position
+			if lastMark = position; isAuditOnly {
+				lastMark = markPosition{}
+			}
 			l.gcFailure.Store(nil)
 			continue
 		}
@@ -139,7 +147,7 @@ func (l *leader) waitForNextCycle(markDuration time.Duration) (retention time.Du
 		// A sweep that takes far longer than the mark has probably failed.
 		sweepWait := min(10*pause, maxSweepWait)
 		pause = min(pause, max(limitPauseForCoding(pause, current.ClusterMap.GetCoding(), cycle), markDuration))
-		if membership.IsAuditDue(current, cycle) {
+		if membership.IsAuditDue(current, cycle) || l.isFirstAuditDue() {
 			pause = markDuration
 		}
 		isSwept := current.FindUnswept(cycle.GetEpoch()) == nil
@@ -167,6 +175,11 @@ func (l *leader) pollCollection(
 	if retention < 0 {
 		return nil, fserr.New(fserr.Invalid, "retention is %s, expected at least 0s", retention)
 	}
+	if l.getMap().GetIsSweepSuspended() {
+		return nil, fserr.New(fserr.Conflict, "%s; %s", sweepSuspensionMessage, sweepSuspensionAction)
+	}
+	removeCaller := l.gcCallers.addCaller(retention)
+	defer removeCaller()
 	response := &controlpb.RunGCResponse{}
 	response.IsDone = waitUntil(ctx, min(time.Duration(request.WaitNanoseconds), maxPollWait), func() bool {
 		cycle := l.state.view.Load().cycle

@@ -26,7 +26,10 @@ func (l *leader) trimHistory(ctx context.Context, shards shardSet) error {
 		return err
 	}
 	defer l.histories.Store(&histories)
-	excessBytes, minBytes := l.history.PlanTrim(l.getHealth(), l.getElapsed())
+	var excessBytes, minBytes int64
+	if !l.getMap().GetIsSweepSuspended() { // Discarded history would free no block.
+		excessBytes, minBytes = l.history.PlanTrim(l.getHealth(), l.getElapsed())
+	}
 	l.history.RecordHistoryBytes(gc.SumHistorySizes(histories, gc.HistoryBytes))
 	if err := l.discardHistory(ctx, histories, gc.HistoryBytes, excessBytes, minBytes); err != nil {
 		return err

@@ -78,6 +78,7 @@ type leader struct {
 	// retention, and has no buffer, so that a request ends with its caller.
 	sessionEnded chan struct{}
 	gcRequests   chan time.Duration
+	gcCallers    gcCallers
 	// gcFailure describes why the last GC cycle failed, or is nil.
 	gcFailure atomic.Pointer[string]
 	history   space.Trimmer

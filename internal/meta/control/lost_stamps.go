@@ -12,9 +12,7 @@ const maxLostStampDistance = 256 * adoptionMargin
 // raiseEpochToLostStamps lets GC delete the blocks of a lost cluster whose epoch was above the adoption floor.
 // That floor cannot allow for the restores and recoveries that followed the backup.
 func (l *leader) raiseEpochToLostStamps() error {
-	l.state.mu.RLock()
-	adoptionEpoch := l.state.adoptionEpoch
-	l.state.mu.RUnlock()
+	adoptionEpoch := l.state.getAdoptionEpoch()
 	var highestStamp uint64
 	for _, storage := range l.getHealth().Storage {
 		highestStamp = max(highestStamp, storage.Report.GetHighestStamp())

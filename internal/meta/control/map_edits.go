@@ -88,7 +88,8 @@ func (l *leader) reconcileMap(editor *membership.Editor) error {
 	current := l.nodes.GetHealth(editor.Next, l.getElapsed())
 	l.reconcileStorage(editor, current)
 	updateFullness(editor, current, l.logger)
-	if isFreeingSpace := l.history.CanEndFullness(current); isFreeingSpace != editor.Next.IsFreeingSpace {
+	isFreeingSpace := l.history.CanEndFullness(current) && !editor.Next.IsSweepSuspended
+	if isFreeingSpace != editor.Next.IsFreeingSpace {
 		editor.Next.IsFreeingSpace, editor.IsChanged = isFreeingSpace, true
 	}
 	l.updateMetadataFullness(editor)

@@ -98,6 +98,9 @@ func (l *leader) recoverCluster(ctx context.Context) error {
 	if err := shards.recoverQuotaLimits(ctx, hasLostCommits); err != nil {
 		return err
 	}
+	if err := l.protectLostHolds(ctx, hasLostCommits); err != nil {
+		return err
+	}
 	floor := max(uint64(time.Now().UnixMilli()), max(slices.Max(epochs), l.getMap().GetVersion())+adoptionMargin)
 	if err := shards.raiseCounters(ctx, floor, floor); err != nil {
 		return err
@@ -126,6 +129,9 @@ func (l *leader) recoverCluster(ctx context.Context) error {
 func buildRecoveredMap(current *controlpb.ClusterMap, recovery *controlpb.Recovery) *controlpb.ClusterMap {
 	recovered := current.CloneVT()
 	recovered.RecoveryVersion, recovered.Metadata.RecoveredGenerations = recovery.Floor, recovery.Generations
+	if split := recovered.Metadata.Split; split != nil && current.GetClusterVersion() >= version.Format8 {
+		split.RecoveryVersion = recovery.Floor // The source may have lost the log index that numbers its attempts.
+	}
 	raiseMapVersion(recovered, recovery.Floor)
 	return recovered
 }

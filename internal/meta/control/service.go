@@ -142,6 +142,7 @@ func NewService(server *rpc.Server, options Options) *Service {
 	controlpb.ReportDiskCache.Handle(server, serveOnLeader(s, (*leader).reportDiskCache))
 	controlpb.PurgeDiskCaches.Handle(server, serveOnLeader(s, (*leader).purgeDiskCaches))
 	controlpb.RunGC.Handle(server, serveOnLeader(s, (*leader).pollCollection))
+	controlpb.ResumeGC.Handle(server, serveOnLeader(s, (*leader).resumeSweeps))
 	controlpb.AdoptCluster.Handle(server, serveOnLeader(s, (*leader).adoptCluster))
 	s.registerLinkMethods(server)
 	return s

@@ -57,6 +57,10 @@ func (l *leader) buildStatus() *controlpb.Status {
 	l.checkHistory(&problems, current)
 	l.checkReclaimBacklog(&problems)
 	l.checkHorizonLags(&problems)
+	l.checkAudits(&problems, current)
+	if current.ClusterMap.GetIsSweepSuspended() {
+		problems.AddWarning(sweepSuspensionMessage, sweepSuspensionAction)
+	}
 	if failure := l.gcFailure.Load(); failure != nil {
 		problems.AddWarning("the last GC cycle failed: "+*failure,
 			"cycles are retried; check the metadata nodes if this persists")

@@ -51,13 +51,15 @@ type BeforeMark func(ctx context.Context) error
 
 // RunCycle advances the epoch, fences every shard and builds the marks. It
 // returns the description with which storage nodes may sweep. beforeMark may be nil.
+// The result of getRetention applies only to versions that retired before its call.
 func RunCycle(
-	ctx context.Context, control Control, shards Shards, retention time.Duration, beforeMark BeforeMark,
+	ctx context.Context, control Control, shards Shards, getRetention func() time.Duration, beforeMark BeforeMark,
 ) (*controlpb.GCCycle, error) {
 	epoch := control.GetEpoch() + 1
 	if err := AdvanceEpoch(ctx, control, shards, epoch); err != nil {
 		return nil, err
 	}
+	retention := getRetention()
 	horizon, err := control.RaiseHorizon(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("log the horizon of epoch %d: %w", epoch, err)

@@ -69,7 +69,7 @@ var expectedSteps = []string{
 
 func TestCycleAdvancesShardsFirstAndFencesBeforeMarking(t *testing.T) {
 	cluster := &recordingCluster{}
-	cycle, err := RunCycle(t.Context(), cluster, cluster, time.Hour, cluster.trimHistory)
+	cycle, err := RunCycle(t.Context(), cluster, cluster, func() time.Duration { return time.Hour }, cluster.trimHistory)
 	require.NoError(t, err)
 	require.Equal(t, expectedSteps, cluster.steps)
 	require.EqualValues(t, 8, cycle.Epoch)
@@ -81,7 +81,7 @@ func TestCycleAdvancesShardsFirstAndFencesBeforeMarking(t *testing.T) {
 func TestG2FailedStepPublishesNoCycle(t *testing.T) {
 	for index, step := range expectedSteps {
 		cluster := &recordingCluster{failingStep: index + 1}
-		cycle, err := RunCycle(t.Context(), cluster, cluster, 0, cluster.trimHistory)
+		cycle, err := RunCycle(t.Context(), cluster, cluster, func() time.Duration { return 0 }, cluster.trimHistory)
 		require.ErrorIs(t, err, errInjected, step)
 		require.Nil(t, cycle, step)
 		if index < 2 {

@@ -112,7 +112,7 @@ func (l *controlLeader) EndSessions(
 }
 
 func (l *controlLeader) runCycle() error {
-	cycle, err := gc.RunCycle(l.ctx, l, l.listShards(), 0, l.deferMark)
+	cycle, err := gc.RunCycle(l.ctx, l, l.listShards(), func() time.Duration { return 0 }, l.deferMark)
 	if errors.Is(err, errMarkDeferred) {
 		return nil
 	}

@@ -824,6 +824,79 @@ func (x *RunGCRequest) GetWaitNanoseconds() int64 {
 	return 0
 }
 
+// ResumeGCRequest clears ClusterMap.is_sweep_suspended.
+type ResumeGCRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeGCRequest) Reset() {
+	*x = ResumeGCRequest{}
+	mi := &file_controlpb_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeGCRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeGCRequest) ProtoMessage() {}
+
+func (x *ResumeGCRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeGCRequest.ProtoReflect.Descriptor instead.
+func (*ResumeGCRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{12}
+}
+
+type ResumeGCResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeGCResponse) Reset() {
+	*x = ResumeGCResponse{}
+	mi := &file_controlpb_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeGCResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeGCResponse) ProtoMessage() {}
+
+func (x *ResumeGCResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeGCResponse.ProtoReflect.Descriptor instead.
+func (*ResumeGCResponse) Descriptor() ([]byte, []int) {
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{13}
+}
+
 type RunGCResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	IsDone bool                   `protobuf:"varint,1,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
@@ -840,7 +913,7 @@ type RunGCResponse struct {
 
 func (x *RunGCResponse) Reset() {
 	*x = RunGCResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[12]
+	mi := &file_controlpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +925,7 @@ func (x *RunGCResponse) String() string {
 func (*RunGCResponse) ProtoMessage() {}
 
 func (x *RunGCResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[12]
+	mi := &file_controlpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +938,7 @@ func (x *RunGCResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunGCResponse.ProtoReflect.Descriptor instead.
 func (*RunGCResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RunGCResponse) GetIsDone() bool {
@@ -917,7 +990,7 @@ type AdoptClusterRequest struct {
 
 func (x *AdoptClusterRequest) Reset() {
 	*x = AdoptClusterRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[13]
+	mi := &file_controlpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1002,7 @@ func (x *AdoptClusterRequest) String() string {
 func (*AdoptClusterRequest) ProtoMessage() {}
 
 func (x *AdoptClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[13]
+	mi := &file_controlpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1015,7 @@ func (x *AdoptClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptClusterRequest.ProtoReflect.Descriptor instead.
 func (*AdoptClusterRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdoptClusterRequest) GetMap() *ClusterMap {
@@ -981,7 +1054,7 @@ type AdoptClusterResponse struct {
 
 func (x *AdoptClusterResponse) Reset() {
 	*x = AdoptClusterResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[14]
+	mi := &file_controlpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1066,7 @@ func (x *AdoptClusterResponse) String() string {
 func (*AdoptClusterResponse) ProtoMessage() {}
 
 func (x *AdoptClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[14]
+	mi := &file_controlpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1079,7 @@ func (x *AdoptClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptClusterResponse.ProtoReflect.Descriptor instead.
 func (*AdoptClusterResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 // AllowBootstrapRequest lets initial members that have lost their data create the
@@ -1019,7 +1092,7 @@ type AllowBootstrapRequest struct {
 
 func (x *AllowBootstrapRequest) Reset() {
 	*x = AllowBootstrapRequest{}
-	mi := &file_controlpb_admin_proto_msgTypes[15]
+	mi := &file_controlpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1104,7 @@ func (x *AllowBootstrapRequest) String() string {
 func (*AllowBootstrapRequest) ProtoMessage() {}
 
 func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[15]
+	mi := &file_controlpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1117,7 @@ func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapRequest.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type AllowBootstrapResponse struct {
@@ -1055,7 +1128,7 @@ type AllowBootstrapResponse struct {
 
 func (x *AllowBootstrapResponse) Reset() {
 	*x = AllowBootstrapResponse{}
-	mi := &file_controlpb_admin_proto_msgTypes[16]
+	mi := &file_controlpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1140,7 @@ func (x *AllowBootstrapResponse) String() string {
 func (*AllowBootstrapResponse) ProtoMessage() {}
 
 func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_admin_proto_msgTypes[16]
+	mi := &file_controlpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1153,7 @@ func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapResponse.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 var File_controlpb_admin_proto protoreflect.FileDescriptor
@@ -1153,7 +1226,9 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"\vswept_epoch\x18\x03 \x01(\x04R\n" +
 	"sweptEpoch\x12)\n" +
 	"\x10wait_nanoseconds\x18\x04 \x01(\x03R\x0fwaitNanosecondsB\x18\n" +
-	"\x16_retention_nanoseconds\"\xb7\x01\n" +
+	"\x16_retention_nanoseconds\"\x11\n" +
+	"\x0fResumeGCRequest\"\x12\n" +
+	"\x10ResumeGCResponse\"\xb7\x01\n" +
 	"\rRunGCResponse\x12\x17\n" +
 	"\ais_done\x18\x01 \x01(\bR\x06isDone\x12\x1f\n" +
 	"\vcycle_epoch\x18\x02 \x01(\x04R\n" +
@@ -1184,7 +1259,7 @@ func file_controlpb_admin_proto_rawDescGZIP() []byte {
 	return file_controlpb_admin_proto_rawDescData
 }
 
-var file_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_controlpb_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),        // 0: vulcan.control.GetStatusRequest
 	(*Status)(nil),                  // 1: vulcan.control.Status
@@ -1198,32 +1273,34 @@ var file_controlpb_admin_proto_goTypes = []any{
 	(*RevokeNameRequest)(nil),       // 9: vulcan.control.RevokeNameRequest
 	(*RevokeNameResponse)(nil),      // 10: vulcan.control.RevokeNameResponse
 	(*RunGCRequest)(nil),            // 11: vulcan.control.RunGCRequest
-	(*RunGCResponse)(nil),           // 12: vulcan.control.RunGCResponse
-	(*AdoptClusterRequest)(nil),     // 13: vulcan.control.AdoptClusterRequest
-	(*AdoptClusterResponse)(nil),    // 14: vulcan.control.AdoptClusterResponse
-	(*AllowBootstrapRequest)(nil),   // 15: vulcan.control.AllowBootstrapRequest
-	(*AllowBootstrapResponse)(nil),  // 16: vulcan.control.AllowBootstrapResponse
-	(*Usage)(nil),                   // 17: vulcan.control.Usage
-	(*GCCycle)(nil),                 // 18: vulcan.control.GCCycle
-	(*CodingStatus)(nil),            // 19: vulcan.control.CodingStatus
-	(*GrowthStatus)(nil),            // 20: vulcan.control.GrowthStatus
-	(NodeState)(0),                  // 21: vulcan.control.NodeState
-	(*StorageReport)(nil),           // 22: vulcan.control.StorageReport
-	(*ClusterMap)(nil),              // 23: vulcan.control.ClusterMap
+	(*ResumeGCRequest)(nil),         // 12: vulcan.control.ResumeGCRequest
+	(*ResumeGCResponse)(nil),        // 13: vulcan.control.ResumeGCResponse
+	(*RunGCResponse)(nil),           // 14: vulcan.control.RunGCResponse
+	(*AdoptClusterRequest)(nil),     // 15: vulcan.control.AdoptClusterRequest
+	(*AdoptClusterResponse)(nil),    // 16: vulcan.control.AdoptClusterResponse
+	(*AllowBootstrapRequest)(nil),   // 17: vulcan.control.AllowBootstrapRequest
+	(*AllowBootstrapResponse)(nil),  // 18: vulcan.control.AllowBootstrapResponse
+	(*Usage)(nil),                   // 19: vulcan.control.Usage
+	(*GCCycle)(nil),                 // 20: vulcan.control.GCCycle
+	(*CodingStatus)(nil),            // 21: vulcan.control.CodingStatus
+	(*GrowthStatus)(nil),            // 22: vulcan.control.GrowthStatus
+	(NodeState)(0),                  // 23: vulcan.control.NodeState
+	(*StorageReport)(nil),           // 24: vulcan.control.StorageReport
+	(*ClusterMap)(nil),              // 25: vulcan.control.ClusterMap
 }
 var file_controlpb_admin_proto_depIdxs = []int32{
 	3,  // 0: vulcan.control.Status.problems:type_name -> vulcan.control.Problem
 	4,  // 1: vulcan.control.Status.metadata_nodes:type_name -> vulcan.control.NodeStatus
 	4,  // 2: vulcan.control.Status.storage_nodes:type_name -> vulcan.control.NodeStatus
-	17, // 3: vulcan.control.Status.usage:type_name -> vulcan.control.Usage
-	18, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
+	19, // 3: vulcan.control.Status.usage:type_name -> vulcan.control.Usage
+	20, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
 	2,  // 5: vulcan.control.Status.snapshots:type_name -> vulcan.control.SnapshotSummary
-	19, // 6: vulcan.control.Status.coding:type_name -> vulcan.control.CodingStatus
-	20, // 7: vulcan.control.Status.growth:type_name -> vulcan.control.GrowthStatus
-	21, // 8: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
-	22, // 9: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
-	21, // 10: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
-	23, // 11: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
+	21, // 6: vulcan.control.Status.coding:type_name -> vulcan.control.CodingStatus
+	22, // 7: vulcan.control.Status.growth:type_name -> vulcan.control.GrowthStatus
+	23, // 8: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
+	24, // 9: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
+	23, // 10: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
+	25, // 11: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -1248,7 +1325,7 @@ func file_controlpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_admin_proto_rawDesc), len(file_controlpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

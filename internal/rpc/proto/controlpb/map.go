@@ -99,6 +99,7 @@ func (x *ClusterMap) CopyHeader() *ClusterMap {
 		Coding:            x.Coding,
 		ErasureId:         x.ErasureId,
 		Limits:            x.Limits,
+		IsSweepSuspended:  x.IsSweepSuspended,
 	}
 }
 

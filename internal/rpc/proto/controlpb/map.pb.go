@@ -116,9 +116,11 @@ type ClusterMap struct {
 	// From format 6: random, and changed by each erasure. A client then empties its disk cache.
 	ErasureId uint64 `protobuf:"fixed64,41,opt,name=erasure_id,json=erasureId,proto3" json:"erasure_id,omitempty"`
 	// From format 6: in ascending order of client, and then of uid.
-	Limits        []*Limit `protobuf:"bytes,45,rep,name=limits,proto3" json:"limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limits []*Limit `protobuf:"bytes,45,rep,name=limits,proto3" json:"limits,omitempty"`
+	// From release 0.6.1: a recovery may have lost the hold of a backup, so GC cycles are published with horizon 0.
+	IsSweepSuspended bool `protobuf:"varint,81,opt,name=is_sweep_suspended,json=isSweepSuspended,proto3" json:"is_sweep_suspended,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -289,6 +291,13 @@ func (x *ClusterMap) GetLimits() []*Limit {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetIsSweepSuspended() bool {
+	if x != nil {
+		return x.IsSweepSuspended
+	}
+	return false
 }
 
 // Coding is the setting of erasure coding.
@@ -878,7 +887,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\x1a\x16controlpb/limits.proto\x1a\x1ccontrolpb/shard_growth.proto\"\xb5\x06\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\x1a\x16controlpb/limits.proto\x1a\x1ccontrolpb/shard_growth.proto\"\xe3\x06\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -904,7 +913,8 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\x06coding\x18( \x01(\v2\x16.vulcan.control.CodingR\x06coding\x12\x1d\n" +
 	"\n" +
 	"erasure_id\x18) \x01(\x06R\terasureId\x12-\n" +
-	"\x06limits\x18- \x03(\v2\x15.vulcan.control.LimitR\x06limits\"\x9d\x01\n" +
+	"\x06limits\x18- \x03(\v2\x15.vulcan.control.LimitR\x06limits\x12,\n" +
+	"\x12is_sweep_suspended\x18Q \x01(\bR\x10isSweepSuspended\"\x9d\x01\n" +
 	"\x06Coding\x12\x1d\n" +
 	"\n" +
 	"is_enabled\x18\x01 \x01(\bR\tisEnabled\x12\x19\n" +

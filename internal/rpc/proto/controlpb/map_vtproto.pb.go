@@ -42,6 +42,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.RestoredNs = m.RestoredNs
 	r.Coding = m.Coding.CloneVT()
 	r.ErasureId = m.ErasureId
+	r.IsSweepSuspended = m.IsSweepSuspended
 	if rhs := m.StorageNodes; rhs != nil {
 		tmpContainer := make([]*StorageNode, len(rhs))
 		for k, v := range rhs {
@@ -339,6 +340,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 				return false
 			}
 		}
+	}
+	if this.IsSweepSuspended != that.IsSweepSuspended {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -661,6 +665,18 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSweepSuspended {
+		i--
+		if m.IsSweepSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.Limits) > 0 {
 		for iNdEx := len(m.Limits) - 1; iNdEx >= 0; iNdEx-- {
@@ -1453,6 +1469,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsSweepSuspended {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2173,6 +2192,26 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSweepSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSweepSuspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,7 @@ var (
 
 	RevokeName   = rpc.NewMethod[RevokeNameRequest, RevokeNameResponse](422, "control.RevokeName", pki.RoleAdmin)
 	RunGC        = rpc.NewMethod[RunGCRequest, RunGCResponse](423, "control.RunGC", pki.RoleAdmin)
+	ResumeGC     = rpc.NewMethod[ResumeGCRequest, ResumeGCResponse](425, "control.ResumeGC", pki.RoleAdmin)
 	AdoptCluster = rpc.NewMethod[AdoptClusterRequest, AdoptClusterResponse](424, "control.AdoptCluster", pki.RoleAdmin)
 )
 
