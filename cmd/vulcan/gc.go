@@ -64,8 +64,8 @@ Run this once you have decided not to restore such a backup. Each backup that
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return options.useControlClient(command.Context(), func(client *controlclient.Client) error {
-				_, err := controlclient.Call(command.Context(), client, controlpb.ResumeGC, &controlpb.ResumeGCRequest{})
-				if err != nil {
+				request := &controlpb.ResumeGCRequest{}
+				if _, err := controlclient.Call(command.Context(), client, controlpb.ResumeGC, request); err != nil {
 					return err
 				}
 				return options.printResult(struct{}{}, func(w io.Writer) { fmt.Fprintln(w, "GC deletes blocks.") })

@@ -87,15 +87,15 @@ func (l *leader) beginSplit(editor *membership.Editor) error {
 	})
 }
 
-// findLostTarget reports whether the next group id belongs to the target of a split that a recovery has removed from the
-// map. A second Raft group with that id would compete with it.
+// findLostTarget reports whether the next group id belongs to the target of a split that a recovery has removed from
+// the map. A second Raft group with that id would compete with it.
 func (l *leader) findLostTarget(clusterMap *controlpb.ClusterMap) (isFound bool, _ error) {
 	layout, target := clusterMap.Metadata, uint32(len(clusterMap.Metadata.Groups))
 	if clusterMap.RecoveryVersion == 0 {
 		return false, nil
 	}
 	if clusterMap.GetClusterVersion() < version.Format8 {
-		return false, errors.New("after a recovery from lost disks, a split needs cluster version 8; upgrade all servers")
+		return false, errors.New("after a declared loss, a split needs cluster version 8; upgrade all servers")
 	}
 	var holders []string
 	for _, node := range layout.Nodes {

@@ -13,7 +13,7 @@ import (
 // deletes no block until the administrator has decided against a restore.
 
 const (
-	sweepSuspensionMessage = "GC deletes no blocks, because a declared loss of disks may have taken the hold of a backup"
+	sweepSuspensionMessage = "GC deletes no blocks, because a declared loss may have taken the hold of a backup"
 	sweepSuspensionAction  = "restore that backup if you need it; otherwise run 'vulcan gc resume', " +
 		"which gives up each backup that 'vulcan backup list' omits or shows as partial"
 )

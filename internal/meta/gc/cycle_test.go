@@ -69,7 +69,8 @@ var expectedSteps = []string{
 
 func TestCycleAdvancesShardsFirstAndFencesBeforeMarking(t *testing.T) {
 	cluster := &recordingCluster{}
-	cycle, err := RunCycle(t.Context(), cluster, cluster, func() time.Duration { return time.Hour }, cluster.trimHistory)
+	getRetention := func() time.Duration { return time.Hour }
+	cycle, err := RunCycle(t.Context(), cluster, cluster, getRetention, cluster.trimHistory)
 	require.NoError(t, err)
 	require.Equal(t, expectedSteps, cluster.steps)
 	require.EqualValues(t, 8, cycle.Epoch)

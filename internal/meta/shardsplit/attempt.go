@@ -44,7 +44,8 @@ func (s *Source) runAttempt(ctx context.Context, plan *controlpb.ShardSplit) err
 		return err
 	}
 	split.Attempt = begun.SplitAttempt
-	a := &attempt{Source: s, copier: newCopier(s.options, split, plan.RecoveryVersion), number: split.Attempt, plan: plan}
+	a := &attempt{Source: s, number: split.Attempt, plan: plan}
+	a.copier = newCopier(s.options, split, plan.RecoveryVersion)
 	removeObserver := s.options.Replica.AddWriteObserver(a.changes.recordBatch)
 	defer removeObserver()
 	for isComplete := false; !isComplete; {

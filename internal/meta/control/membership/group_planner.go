@@ -92,7 +92,7 @@ func GetTargetGroupSize(layout *controlpb.MetadataLayout) int {
 	return min(int(layout.GetReplicaCount()), nodeCount)
 }
 
-// areDrainsPaused reports whether the groups need the draining nodes, because others were removed after the drain began.
+// areDrainsPaused reports whether the groups need the draining nodes, because others were since removed.
 func areDrainsPaused(layout *controlpb.MetadataLayout) bool {
 	return countActiveNodes(layout) < minMetadataNodeCount
 }
