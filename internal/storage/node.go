@@ -197,7 +197,7 @@ func (node *Node) run(ctx context.Context) error {
 	defer cancel()
 	workers.Go(func() { node.store.Run(ctx) })
 	workers.Go(func() { node.announceDiskChanges(ctx, registration) })
-	workers.Go(func() { node.updateMetadataRecord(ctx) })
+	workers.Go(func() { node.updateMetadataRecord(ctx, registration) })
 	workers.Go(func() { member.peerProber.Run(ctx) })
 	workers.Go(func() { member.repairer.Run(ctx) })
 	workers.Go(func() { member.coder.Run(ctx) })

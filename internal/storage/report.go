@@ -38,6 +38,9 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 		ServedBytes:     node.metrics.getBytes.Load(),
 		Disks:           buildDiskReports(node.store),
 	}
+	if current := node.control.GetMap(); current != nil {
+		report.RecordedEpoch = node.metadataRecord.getEpoch(current.Record())
+	}
 	report.DiskReadBytes, report.DiskWrittenBytes = getDiskTraffic()
 	disk := node.store.GetCondition()
 	report.DiskFault, report.DiskLatencyNanoseconds = disk.Fault, int64(disk.Latency)

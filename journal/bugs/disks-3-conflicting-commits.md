@@ -24,4 +24,10 @@ root volume, an image has every durable file of the machine, and `/run` does not
 
 Checked by a second model.
 
-**Not tried.** Storage nodes could record the control group's log position. That would reveal an image that is older than their last heartbeat.
+## Records of the storage nodes
+
+Storage nodes record the control group's epoch. While a leader is behind those records and a witness is absent, it opens no session, and `status`
+names the rollback (`TestStorageNodesRevealTheRollbackOfAMachine`). The log position was not used, because the elections and sessions of the
+rolled-back group soon pass it, whereas the epoch stays while GC waits. The cost is one small synchronous write per storage node and GC cycle.
+
+This covers only an image from before the last GC cycle, and GC must have been running. A session that the image knows continues on the old state.

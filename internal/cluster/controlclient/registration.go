@@ -25,6 +25,7 @@ type Registration struct {
 	incarnation string
 	getReport   func() *controlpb.StorageReport
 	cycle       watch.Value[*controlpb.GCCycle]
+	epoch       watch.Value[uint64]
 	// cancelPoll abandons the heartbeat in flight.
 	cancelPoll atomic.Pointer[context.CancelFunc]
 
@@ -91,6 +92,9 @@ func (r *Registration) NodeID() ids.NodeID { return r.nodeID }
 // channel that closes when a later one arrives.
 func (r *Registration) WatchCycle() (*controlpb.GCCycle, <-chan struct{}) { return r.cycle.Watch() }
 
+// WatchEpoch returns the highest epoch that a control leader has named, and a channel that closes when that rises.
+func (r *Registration) WatchEpoch() (uint64, <-chan struct{}) { return r.epoch.Watch() }
+
 // SendReport makes the next heartbeat leave immediately, for example after a sweep
 // or a repair pass. It does not block.
 func (r *Registration) SendReport() {
@@ -142,6 +146,9 @@ func (r *Registration) sendHeartbeat(ctx context.Context) error {
 	}
 	if err := r.client.ApplyMap(response.Map); err != nil {
 		return err
+	}
+	if response.Epoch > r.epoch.Load() {
+		r.epoch.Store(response.Epoch)
 	}
 	if response.Cycle != nil {
 		r.cycle.Store(response.Cycle)

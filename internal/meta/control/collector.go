@@ -69,6 +69,7 @@ func (l *leader) runCollector() {
 			return
 		}
 		l.logFailure("raise the epoch to the stamps of a lost cluster", l.raiseEpochToLostStamps())
+		l.logFailure("raise the epoch to the records of the storage nodes", l.raiseEpochToRecords())
 		start, shards := time.Now(), l.shards.listCurrent()
 		markStart, position := start, markPosition{}
 		getRetention := func() time.Duration { return l.gcCallers.selectRetention(retention, l.policy.Retention) }

@@ -72,6 +72,8 @@ type leader struct {
 	confirmation *Confirmation
 	// replacementError is set while storage nodes use a restore that has replaced this metadata.
 	replacementError watch.Value[error]
+	// recordedEpoch is the highest epoch that a storage node has recorded.
+	recordedEpoch atomic.Uint64
 
 	edits chan pendingEdit
 	// Senders on sessionEnded and gcRequests do not block. gcRequests carries a

@@ -71,6 +71,9 @@ func (l *leader) compareIncarnations() {
 		if record == nil {
 			continue // Only its heartbeat can confirm the metadata.
 		}
+		if record.GetIncarnation() == current.ClusterMap.GetIncarnation() {
+			l.observeRecordedEpoch(record.RecordedEpoch)
+		}
 		other := record.DescribeIncarnation()
 		if !other.Replaces(current.ClusterMap.DescribeIncarnation()) {
 			confirmingCount++

@@ -48,6 +48,9 @@ func (l *leader) openSession(
 	if err := l.checkNotReplaced(); err != nil {
 		return nil, err
 	}
+	if err := l.checkNotRolledBack(); err != nil {
+		return nil, err
+	}
 	request.Owner = rpc.GetPeer(ctx).GetSessionOwner()
 	if l.getMap().GetClusterVersion() < version.Format3 {
 		request.NewestFormat = 0 // A replica of release 0.4.0 would not store it.

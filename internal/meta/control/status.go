@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/problem"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -42,6 +43,9 @@ func (l *leader) buildStatus() *controlpb.Status {
 		problems.AddError(err.Error(), "restore a backup, because the cluster cannot recover from this")
 	}
 	l.checkMetadataDisks(&problems, current)
+	if err := l.checkNotRolledBack(); err != nil {
+		problems.AddError(fserr.Classify(err).Message, rollbackAction)
+	}
 	problems.CheckStorage(current, l.storageFaults.Load(), l.policy.getStorageTimeouts())
 	if shortage := status.Coding.GetShortage(); shortage != "" {
 		action := "start or add storage nodes"

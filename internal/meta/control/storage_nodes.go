@@ -59,6 +59,7 @@ func (l *leader) receiveStorageHeartbeat(
 		}
 		return nil, err
 	}
+	l.observeRecordedEpoch(request.Report.GetRecordedEpoch())
 	l.nodes.RecordStorage(request.NodeId, request.Report, l.getElapsed())
 	wait := min(request.WaitNanoseconds, int64(l.policy.DownTimeout/pollsPerTimeout))
 	current, err := l.waitForView(ctx, wait, func(current view) bool {
@@ -68,7 +69,9 @@ func (l *leader) receiveStorageHeartbeat(
 	if err != nil {
 		return nil, err
 	}
-	response := &controlpb.HeartbeatResponse{Map: current.clusterMap.GetDelta(request.KnownMapVersion)}
+	response := &controlpb.HeartbeatResponse{
+		Map: current.clusterMap.GetDelta(request.KnownMapVersion), Epoch: uint64(current.epoch),
+	}
 	if current.cycle.GetEpoch() > request.KnownCycleEpoch {
 		response.Cycle = current.cycle
 	}

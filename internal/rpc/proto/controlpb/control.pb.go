@@ -790,6 +790,8 @@ type StorageReport struct {
 	Problem string `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Bytes sent to readers since the process started.
 	ServedBytes uint64 `protobuf:"varint,11,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
+	// ClusterMap.recorded_epoch of the node's record. Absent in release 0.6.0.
+	RecordedEpoch uint64 `protobuf:"varint,82,opt,name=recorded_epoch,json=recordedEpoch,proto3" json:"recorded_epoch,omitempty"`
 	// Referenced blocks that the node owns, lacks and has space for.
 	RequestedBlockCount uint64 `protobuf:"varint,12,opt,name=requested_block_count,json=requestedBlockCount,proto3" json:"requested_block_count,omitempty"`
 	// The highest format version that the process supports. Absent for version 1.
@@ -924,6 +926,13 @@ func (x *StorageReport) GetProblem() string {
 func (x *StorageReport) GetServedBytes() uint64 {
 	if x != nil {
 		return x.ServedBytes
+	}
+	return 0
+}
+
+func (x *StorageReport) GetRecordedEpoch() uint64 {
+	if x != nil {
+		return x.RecordedEpoch
 	}
 	return 0
 }
@@ -1408,7 +1417,9 @@ type HeartbeatResponse struct {
 	// A delta against known_map_version. Absent if there is no change.
 	Map *ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	// Absent unless it is newer than known_cycle_epoch.
-	Cycle         *GCCycle `protobuf:"bytes,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	Cycle *GCCycle `protobuf:"bytes,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// The committed epoch of the control group. Absent in release 0.6.0.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1466,13 @@ func (x *HeartbeatResponse) GetCycle() *GCCycle {
 		return x.Cycle
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // MetadataHeartbeatRequest registers a metadata node and reports the groups
@@ -2179,7 +2197,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0eis_disk_change\x18\x14 \x01(\bR\fisDiskChange\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xb8\b\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xdf\b\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -2196,7 +2214,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"sweptBytes\x12\x18\n" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\x12!\n" +
-	"\fserved_bytes\x18\v \x01(\x04R\vservedBytes\x122\n" +
+	"\fserved_bytes\x18\v \x01(\x04R\vservedBytes\x12%\n" +
+	"\x0erecorded_epoch\x18R \x01(\x04R\rrecordedEpoch\x122\n" +
 	"\x15requested_block_count\x18\f \x01(\x04R\x13requestedBlockCount\x12#\n" +
 	"\rnewest_format\x18\r \x01(\rR\fnewestFormat\x12\x1d\n" +
 	"\n" +
@@ -2248,10 +2267,11 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x10wait_nanoseconds\x18\x05 \x01(\x03R\x0fwaitNanoseconds\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\a \x01(\tR\vincarnation\x12)\n" +
-	"\x10recovery_version\x18\b \x01(\x04R\x0frecoveryVersion\"p\n" +
+	"\x10recovery_version\x18\b \x01(\x04R\x0frecoveryVersion\"\x86\x01\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
-	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\x9c\x05\n" +
+	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x9c\x05\n" +
 	"\x18MetadataHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

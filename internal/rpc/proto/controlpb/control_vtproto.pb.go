@@ -251,6 +251,7 @@ func (m *StorageReport) CloneVT() *StorageReport {
 	r.SweptBytes = m.SweptBytes
 	r.Problem = m.Problem
 	r.ServedBytes = m.ServedBytes
+	r.RecordedEpoch = m.RecordedEpoch
 	r.RequestedBlockCount = m.RequestedBlockCount
 	r.NewestFormat = m.NewestFormat
 	r.DiskFault = m.DiskFault
@@ -386,6 +387,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r := new(HeartbeatResponse)
 	r.Map = m.Map.CloneVT()
 	r.Cycle = m.Cycle.CloneVT()
+	r.Epoch = m.Epoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1018,6 +1020,9 @@ func (this *StorageReport) EqualVT(that *StorageReport) bool {
 	if !this.Coding.EqualVT(that.Coding) {
 		return false
 	}
+	if this.RecordedEpoch != that.RecordedEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1183,6 +1188,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if !this.Cycle.EqualVT(that.Cycle) {
+		return false
+	}
+	if this.Epoch != that.Epoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2212,6 +2220,13 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordedEpoch))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Coding != nil {
 		size, err := m.Coding.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2702,6 +2717,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Cycle != nil {
 		size, err := m.Cycle.MarshalToSizedBufferVT(dAtA[:i])
@@ -3700,6 +3720,9 @@ func (m *StorageReport) SizeVT() (n int) {
 		l = m.Coding.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RecordedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordedEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3844,6 +3867,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.Cycle != nil {
 		l = m.Cycle.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6305,6 +6331,25 @@ func (m *StorageReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedEpoch", wireType)
+			}
+			m.RecordedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7232,6 +7277,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -119,8 +119,10 @@ type ClusterMap struct {
 	Limits []*Limit `protobuf:"bytes,45,rep,name=limits,proto3" json:"limits,omitempty"`
 	// From release 0.6.1: a recovery may have lost the hold of a backup, so GC cycles are published with horizon 0.
 	IsSweepSuspended bool `protobuf:"varint,81,opt,name=is_sweep_suspended,json=isSweepSuspended,proto3" json:"is_sweep_suspended,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only in the record of a storage node: the highest HeartbeatResponse.epoch of this incarnation.
+	RecordedEpoch uint64 `protobuf:"varint,82,opt,name=recorded_epoch,json=recordedEpoch,proto3" json:"recorded_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -298,6 +300,13 @@ func (x *ClusterMap) GetIsSweepSuspended() bool {
 		return x.IsSweepSuspended
 	}
 	return false
+}
+
+func (x *ClusterMap) GetRecordedEpoch() uint64 {
+	if x != nil {
+		return x.RecordedEpoch
+	}
+	return 0
 }
 
 // Coding is the setting of erasure coding.
@@ -887,7 +896,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\x1a\x16controlpb/limits.proto\x1a\x1ccontrolpb/shard_growth.proto\"\xe3\x06\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\x1a\x16controlpb/limits.proto\x1a\x1ccontrolpb/shard_growth.proto\"\x8a\a\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -914,7 +923,8 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
 	"erasure_id\x18) \x01(\x06R\terasureId\x12-\n" +
 	"\x06limits\x18- \x03(\v2\x15.vulcan.control.LimitR\x06limits\x12,\n" +
-	"\x12is_sweep_suspended\x18Q \x01(\bR\x10isSweepSuspended\"\x9d\x01\n" +
+	"\x12is_sweep_suspended\x18Q \x01(\bR\x10isSweepSuspended\x12%\n" +
+	"\x0erecorded_epoch\x18R \x01(\x04R\rrecordedEpoch\"\x9d\x01\n" +
 	"\x06Coding\x12\x1d\n" +
 	"\n" +
 	"is_enabled\x18\x01 \x01(\bR\tisEnabled\x12\x19\n" +

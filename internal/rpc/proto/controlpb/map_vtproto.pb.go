@@ -43,6 +43,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.Coding = m.Coding.CloneVT()
 	r.ErasureId = m.ErasureId
 	r.IsSweepSuspended = m.IsSweepSuspended
+	r.RecordedEpoch = m.RecordedEpoch
 	if rhs := m.StorageNodes; rhs != nil {
 		tmpContainer := make([]*StorageNode, len(rhs))
 		for k, v := range rhs {
@@ -342,6 +343,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 		}
 	}
 	if this.IsSweepSuspended != that.IsSweepSuspended {
+		return false
+	}
+	if this.RecordedEpoch != that.RecordedEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -665,6 +669,13 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordedEpoch))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsSweepSuspended {
 		i--
@@ -1472,6 +1483,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.IsSweepSuspended {
 		n += 3
 	}
+	if m.RecordedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordedEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2212,6 +2226,25 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSweepSuspended = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedEpoch", wireType)
+			}
+			m.RecordedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
