@@ -37,6 +37,15 @@ func (b Budget) GetRequestBytes() int64 { return int64(b) / 8 * 3 }
 // executable, the kernel's thread stacks and its socket buffers.
 func (b Budget) getRuntimeBytes() int64 { return int64(b) / 16 * 13 }
 
+// ListingEntryBytes is the memory of an uncompressed directory entry without its name.
+const ListingEntryBytes = 190
+
+// GetListingBytes returns the bound on the uncompressed entries of large directories, under the runtime's limit.
+func GetListingBytes() int {
+	const maxBytes = 208 << 20
+	return int(min(maxBytes, debug.SetMemoryLimit(-1)/4))
+}
+
 // environmentBudget is the budget whose share for the Go runtime is GOMEMLIMIT.
 var environmentBudget = deriveBudget(debug.SetMemoryLimit(-1))
 

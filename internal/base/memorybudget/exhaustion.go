@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"syscall"
@@ -24,11 +25,9 @@ var collectionMu sync.Mutex
 
 // isNearLimit compares the stacks and the live heap of the last collection with the runtime's limit.
 func isNearLimit() bool {
-	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/gomemlimit:bytes"},
-	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64()+samples[1].Value.Uint64() > samples[2].Value.Uint64()/16*15
+	return samples[0].Value.Uint64()+samples[1].Value.Uint64() > uint64(debug.SetMemoryLimit(-1))/16*15
 }
 
 // CheckHeap returns ErrExhausted or nil.

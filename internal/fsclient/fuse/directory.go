@@ -157,7 +157,8 @@ func (fs *fileSystem) startListing(ctx context.Context, directory *inode, h *dir
 		return err
 	}
 	if len(listing.entries) > namespacepb.MaxPageEntries {
-		h.releaseHold = fs.heldCopies.holdEntries(listing.entries, maxHeldCopyEntries)
+		maxCount := memorybudget.GetListingBytes() / memorybudget.ListingEntryBytes
+		h.releaseHold = fs.heldCopies.holdEntries(listing.entries, maxCount)
 	} else {
 		h.releaseHold = fs.heldPages.holdEntries(listing.entries, maxHeldPageEntries)
 	}
@@ -191,7 +192,7 @@ func (fs *fileSystem) readEntries(ctx context.Context, directory *inode) (listin
 		return err
 	})
 	if listing.countEntries() > namespacepb.MaxPageEntries {
-		fs.client.Meta.KeepListing(directory.number)
+		fs.client.Meta.KeepListing(directory.number, page.Entries)
 	}
 	return listing, err
 }

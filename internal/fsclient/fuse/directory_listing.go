@@ -8,12 +8,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// These bound the unpacked entries of all directory handles. An entry takes about 200 bytes.
-const (
-	// maxHeldCopyEntries applies to the versions of the client's copies, which mostly share their entries.
-	maxHeldCopyEntries = 1 << 20
-	maxHeldPageEntries = 1 << 17
-)
+// maxHeldPageEntries bounds the unpacked entries of all directory handles, apart from those of the client's copies.
+const maxHeldPageEntries = 1 << 17
 
 // dotEntryCount is the number of entries that precede the stored ones: "." and "..".
 const dotEntryCount = 2

@@ -11,13 +11,13 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const (
 	maxListingCopies = 64
-	// maxCopiedEntries bounds all copies together. An entry takes about 200 bytes.
-	maxCopiedEntries = 1 << 20
 	// listingIdleTimeout is how long a copy is kept without a listing.
 	listingIdleTimeout = time.Minute
 	// listingPrefetchInterval limits the cost of opens that list nothing, as for an fsync.
@@ -33,6 +33,8 @@ type listingCopies struct {
 
 type listingCopy struct {
 	idleTimer *time.Timer
+	// entryBytes is the estimated memory of one entry.
+	entryBytes int
 	// entryCount is guarded by listingCopies.mutex.
 	entryCount int
 
@@ -45,7 +47,12 @@ type listingCopy struct {
 }
 
 // KeepListing makes further listings of a large directory use a copy, while they are frequent.
-func (c *Client) KeepListing(directory ids.Inode) {
+// sample has some of its entries.
+func (c *Client) KeepListing(directory ids.Inode, sample []*namespacepb.DirectoryEntry) {
+	nameBytes := 0
+	for _, entry := range sample {
+		nameBytes += len(entry.Name)
+	}
 	copies := &c.listingCopies
 	copies.mutex.Lock()
 	defer copies.mutex.Unlock()
@@ -61,7 +68,8 @@ func (c *Client) KeepListing(directory ids.Inode) {
 		delete(copies.byDirectory, directory)
 	}
 	copies.byDirectory[directory] = &listingCopy{
-		idleTimer: time.AfterFunc(listingIdleTimeout, removeCopy), updatePermit: semaphore.NewWeighted(1),
+		entryBytes: memorybudget.ListingEntryBytes + nameBytes/max(len(sample), 1),
+		idleTimer:  time.AfterFunc(listingIdleTimeout, removeCopy), updatePermit: semaphore.NewWeighted(1),
 	}
 }
 
@@ -69,13 +77,16 @@ func (c *Client) KeepListing(directory ids.Inode) {
 func (copies *listingCopies) findCopy(directory ids.Inode) (found *listingCopy, maxEntries int) {
 	copies.mutex.Lock()
 	defer copies.mutex.Unlock()
-	found, maxEntries = copies.byDirectory[directory], maxCopiedEntries
+	if found = copies.byDirectory[directory]; found == nil {
+		return nil, 0
+	}
+	freeBytes := memorybudget.GetListingBytes()
 	for _, other := range copies.byDirectory {
 		if other != found {
-			maxEntries -= other.entryCount
+			freeBytes -= other.entryCount * other.entryBytes
 		}
 	}
-	return found, maxEntries
+	return found, freeBytes / found.entryBytes
 }
 
 // PrefetchListing updates the copy of directory, if there is one, so that ReadListing has
