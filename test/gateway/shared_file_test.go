@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/hirochachacha/go-smb2"
@@ -81,6 +82,9 @@ func TestHandlesOfOneFile(t *testing.T) {
 		"WritersAroundRemoteSave":   checkWritersAroundRemoteSave,
 		"UnusedWriterKeepsVersion":  checkUnusedWriterKeepsItsVersion,
 		"LockMovesOnlyItsHandle":    checkLockMovesOnlyItsHandle,
+		"UpdateAfterClosedRewrite":  checkUpdateAfterClosedRewrite,
+		"RewriteBesideClosedEditor": checkRewriteBesideClosedEditor,
+		"MergeMovesOnlyWriters":     checkMergeMovesOnlyWriters,
 	} {
 		t.Run(name, func(t *testing.T) {
 			file := sharedFile{t, server, name, filepath.Join(readerPath, name)}
@@ -240,4 +244,48 @@ func checkLockMovesOnlyItsHandle(t *testing.T, file sharedFile) {
 	require.NoError(t, errors.Join(err, holder.Close()))
 	require.Equal(t, "AAAA", readText(t, reader))
 	require.Equal(t, "CTGTCC", file.readRemotely())
+}
+
+// checkUpdateAfterClosedRewrite has idle handles that keep the working copy of a finished upload.
+func checkUpdateAfterClosedRewrite(t *testing.T, file sharedFile) {
+	for _, uploadFlags := range []int{os.O_WRONLY | os.O_TRUNC, os.O_WRONLY} {
+		file.saveRemotely(os.O_TRUNC, "AAAA")
+		file.openHandle(os.O_RDONLY)
+		file.openHandle(os.O_RDWR)
+		upload := file.openHandle(uploadFlags)
+		file.writeText(upload, "UUUU", 0)
+		require.NoError(t, upload.Close())
+		updater := file.openHandle(os.O_RDWR)
+		file.saveRemotely(os.O_TRUNC, "CCCCCC")
+		file.requireFailedWrite(updater, "G", 1)
+		require.Equal(t, "CCCCCC", file.readRemotely())
+	}
+}
+
+// checkRewriteBesideClosedEditor expects that the close of an earlier editor does not end a later rewrite.
+func checkRewriteBesideClosedEditor(t *testing.T, file sharedFile) {
+	editor := file.openHandle(os.O_RDWR)
+	file.writeText(editor, "G", 1)
+	upload := file.openHandle(os.O_WRONLY | os.O_TRUNC)
+	file.writeText(upload, "UU", 0)
+	require.NoError(t, editor.Close())
+	file.saveRemotely(os.O_TRUNC, "CCCCCC")
+	file.writeText(upload, "V", 2)
+	require.Equal(t, "UUV", file.readRemotely())
+}
+
+// checkMergeMovesOnlyWriters merges a fill of a hole, and an update of other bytes than the other mount's.
+func checkMergeMovesOnlyWriters(t *testing.T, file sharedFile) {
+	for _, original := range []string{"\x00\x00\x00", "AAA"} {
+		file.saveRemotely(os.O_TRUNC, strings.Trim(original, "\x00"))
+		require.NoError(t, os.Truncate(file.remotePath, int64(len(original))))
+		reader, writableReader := file.openHandle(os.O_RDONLY), file.openHandle(os.O_RDWR)
+		writer := file.openHandle(os.O_RDWR)
+		file.saveRemotely(0, "C")
+		file.writeText(writer, "G", 1)
+		require.Equal(t, "CG"+original[2:], file.readRemotely())
+		require.Equal(t, "CG"+original[2:], readText(t, writer))
+		require.Equal(t, original, readText(t, reader))
+		require.Equal(t, original, readText(t, writableReader))
+	}
 }

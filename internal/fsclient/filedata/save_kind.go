@@ -40,6 +40,13 @@ func (w *Writer) MarkRewriter() {
 	w.history.isRewriter, w.history.isTruncator = true, true
 }
 
+// ResetWriteHistory makes later saves independent of the saved changes, as after a new open.
+func (w *Writer) ResetWriteHistory() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.history = newWriteHistory(w.version)
+}
+
 // listWrittenRangesLocked returns the unsaved writes and history.savedRanges.
 func (w *Writer) listWrittenRangesLocked() RangeSet {
 	written := w.content.listOverlayRanges()

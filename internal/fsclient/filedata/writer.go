@@ -112,11 +112,23 @@ func (s *Store) OpenWriter(ctx context.Context, version Version) (*Writer, error
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: s, reservation: s.newReservation(version.Inode), buffers: make(map[int64]*dirtyBuffer)}
+	return s.newWriter(ctx, opened), nil
+}
+
+// OpenBaseWriter returns a clean working copy of the base of w, without any I/O.
+func (w *Writer) OpenBaseWriter(ctx context.Context) *Writer {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.store.newWriter(ctx, w.content.base.retain())
+}
+
+// newWriter takes ownership of base.
+func (s *Store) newWriter(ctx context.Context, base *openVersion) *Writer {
+	w := &Writer{store: s, reservation: s.newReservation(base.Inode), buffers: make(map[int64]*dirtyBuffer)}
 	w.recordUser(ctx)
-	w.resetLocked(opened, false)
-	w.history = newWriteHistory(version)
-	return w, nil
+	w.resetLocked(base, false)
+	w.history = newWriteHistory(base.Version)
+	return w
 }
 
 // GetStatus returns the state of the working copy without waiting for I/O.
