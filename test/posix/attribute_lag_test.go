@@ -3,6 +3,7 @@ package posix
 import (
 	"io"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"testing"
@@ -23,7 +24,63 @@ func TestOpenFilesWithoutLeases(t *testing.T) {
 		Configure:  func(_ localcluster.Node, file *config.File) { file.Meta.LeaseDuration = new(config.Duration) },
 	})
 	runCases(t, cluster, testReaderSeesEachAppendAtOnce, testFstatSeesEachChmodAtOnce, testSendfileAfterAppend,
-		testSeekToEndWithAMappedLastPage)
+		testSeekToEndWithAMappedLastPage, testMappingHasTheSizeOfEachStat)
+}
+
+// TestUninspectedReadersWithoutLeases uses mounts that may not trace their callers, as under ptrace_scope 1.
+func TestUninspectedReadersWithoutLeases(t *testing.T) {
+	cluster := testcluster.Create(t, localcluster.Spec{
+		Meta: localcluster.Tier{Count: 1}, Storage: localcluster.Tier{Count: 3}, Mount: localcluster.Tier{Count: 2},
+	})
+	for _, node := range cluster.ListNodes(localcluster.RoleMeta) {
+		file, err := config.Load(cluster.GetConfigPath(node))
+		require.NoError(t, err)
+		file.Meta.LeaseDuration = new(config.Duration)
+		require.NoError(t, file.Save(cluster.GetConfigPath(node)))
+	}
+	prefixMountCommands(t, cluster, "setpriv", "--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace")
+	cluster.StartStoppedNodes()
+	runCases(t, cluster, testMappingHasTheSizeOfEachStat, testSharedReaderSeesEachAppendAtOnce,
+		testUninspectedReadWithAMappedLastPage)
+}
+
+func testSharedReaderSeesEachAppendAtOnce(t *testing.T, f fixture) {
+	f.markShared(t)
+	testReaderSeesEachAppendAtOnce(t, f)
+}
+
+func testMappingHasTheSizeOfEachStat(t *testing.T, f fixture) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	for _, prefix := range []string{"plain", "shared"} {
+		if prefix == "shared" {
+			f.markShared(t)
+		}
+		for name, getStatus := range map[string]func(*os.File) unix.Stat_t{
+			"stat":  func(file *os.File) unix.Stat_t { return statPath(t, file.Name()) },
+			"fstat": func(file *os.File) unix.Stat_t { return statFile(t, file) },
+		} {
+			a, b := f.getPaths(prefix + "-" + name)
+			content, line := "first", strings.Repeat("x", 500)
+			saveFile(t, b, content)
+			reader := openFile(t, a, os.O_RDONLY)
+			mapping := mapFile(t, reader, len(content)+repetitionCount*len(line), unix.PROT_READ)
+			for range repetitionCount {
+				require.EqualValues(t, len(content), getStatus(reader).Size, a)
+				requireSameBytes(t, content, string(mapping[:len(content)]))
+				appendToFile(t, b, line)
+				content += line
+			}
+		}
+	}
+}
+
+func testUninspectedReadWithAMappedLastPage(t *testing.T, f fixture) {
+	isMissed := missesAppendWithAMappedLastPage(t, f, func(file *os.File) int {
+		count, err := unix.Pread(int(file.Fd()), make([]byte, 100), 0)
+		require.NoError(t, err)
+		return count
+	})
+	knownbug.ExpectFailure(t, "kernels-5", isMissed, "read missed a saved append")
 }
 
 func testReaderSeesEachAppendAtOnce(t *testing.T, f fixture) {
@@ -73,17 +130,21 @@ func testSendfileAfterAppend(t *testing.T, f fixture) {
 }
 
 func testSeekToEndWithAMappedLastPage(t *testing.T, f fixture) {
-	isMissed := false
-	// A poll between the append and the seek hides the symptom.
+	isMissed := missesAppendWithAMappedLastPage(t, f, func(file *os.File) int { return seekFile(t, file, io.SeekEnd) })
+	knownbug.ExpectFailure(t, "reads-3", isMissed, "SEEK_END missed a saved append")
+}
+
+func missesAppendWithAMappedLastPage(t *testing.T, f fixture, getSize func(*os.File) int) (isMissed bool) {
+	// A poll between the append and the call hides the symptom.
 	for round := 0; round < repetitionCount && !isMissed; round++ {
 		a, b := f.getPaths(strconv.Itoa(round))
 		saveFile(t, b, "first")
 		reader := openFile(t, a, os.O_RDONLY)
 		require.Equal(t, "first", string(mapFile(t, reader, len("first"), unix.PROT_READ)))
 		appendToFile(t, b, "next")
-		size := seekFile(t, reader, io.SeekEnd)
+		size := getSize(reader)
 		require.Contains(t, []int{len("first"), len("firstnext")}, size)
 		isMissed = size == len("first")
 	}
-	knownbug.ExpectFailure(t, "reads-3", isMissed, "SEEK_END missed a saved append")
+	return isMissed
 }

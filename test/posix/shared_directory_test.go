@@ -2,12 +2,15 @@ package posix
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
@@ -24,6 +27,8 @@ func TestSharedDirectories(t *testing.T) {
 		testSharedFileHasOneWritingMount,
 		testSharedFileKeepsWholeVersionsOnOtherMounts,
 		testSharedFileGrowsOnOtherMounts,
+		testSharedFileGrowsBesideSeeks,
+		testSharedRewriteIsNotSavedByALateRelease,
 		testSharedFileMovesOnlyLockingReaders,
 		testSharedFileStaysSharedWhileOpen,
 		testSharedMarkIncludesAnEarlierReadWriteOpen,
@@ -141,6 +146,74 @@ func testSharedFileGrowsOnOtherMounts(t *testing.T, f fixture) {
 		content += strings.Repeat("x", length)
 	}
 	requireSameBytes(t, content, readWholeFile(t, reader))
+}
+
+// A mapped last page needs a write under the kernel's lock of the inode, which each SEEK_END holds too.
+func testSharedFileGrowsBesideSeeks(t *testing.T, f fixture) {
+	f.markShared(t)
+	a, b := f.getPaths("log")
+	content := "head"
+	saveFile(t, a, content)
+	reader, seeker := openFile(t, b, os.O_RDONLY), openFile(t, b, os.O_RDONLY)
+	mapping := mapFile(t, reader, os.Getpagesize(), unix.PROT_READ)
+	var isFinished atomic.Bool
+	var callers errgroup.Group
+	for _, call := range []func() error{
+		func() error { _, err := seeker.Seek(0, io.SeekEnd); return err },
+		func() error { _, err := reader.Stat(); return err },
+	} {
+		callers.Go(func() (err error) {
+			for err == nil && !isFinished.Load() {
+				err = call()
+			}
+			return err
+		})
+	}
+	defer func() {
+		isFinished.Store(true)
+		require.NoError(t, callers.Wait())
+	}()
+	for range repetitionCount {
+		require.Equal(t, content, string(mapping[:len(content)]))
+		appendToFile(t, a, "line")
+		content += "line"
+		require.Equal(t, content, readWholeFile(t, reader))
+	}
+}
+
+// The mapping delays the RELEASE of the first open until the second has truncated the file.
+func testSharedRewriteIsNotSavedByALateRelease(t *testing.T, f fixture) {
+	f.markShared(t)
+	a, b := f.getPaths("file")
+	first := openFile(t, a, os.O_RDWR|os.O_CREATE)
+	writeString(t, first, "first")
+	mapping := mapFile(t, first, len("first"), unix.PROT_READ)
+	require.NoError(t, first.Close())
+	second := openFile(t, a, os.O_WRONLY|os.O_TRUNC)
+	require.NoError(t, unix.Munmap(mapping))
+	for range repetitionCount { // No call shows when the mount has served the RELEASE.
+		require.Equal(t, "first", loadFile(t, b))
+	}
+	writeString(t, second, "second")
+	require.NoError(t, second.Close())
+	require.Equal(t, "second", loadFile(t, b))
+}
+
+func TestSharedFileGrowsOnAReadOnlyMount(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	require.NoError(t, unix.Mount("", f.Mounts[0], "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	f.markShared(t)
+	a, b := f.getPaths("log")
+	content := "head"
+	saveFile(t, b, content)
+	reader := openFile(t, a, os.O_RDONLY)
+	for range 3 {
+		appendToFile(t, b, "line")
+		content += "line"
+		require.Equal(t, content, readWholeFile(t, reader))
+		require.Equal(t, content, loadFile(t, a))
+	}
 }
 
 func testSharedFileMovesOnlyLockingReaders(t *testing.T, f fixture) {

@@ -100,6 +100,10 @@ func (v *View) makeCoherentLocked(mode applications.Sharing) {
 func (h *Handle) openCoherently(ctx context.Context, request OpenRequest) error {
 	f, v := h.file, h.view
 	attach := func() error {
+		if err := v.joinMu.lock(ctx); err != nil {
+			return err
+		}
+		defer v.joinMu.unlock()
 		return v.changeContent(ctx, func() error { return h.attachCoherentlyLocked(ctx, request) })
 	}
 	var err error

@@ -32,3 +32,18 @@ func TestStatesWithOneCtimeGiveTheFinalLinkCount(t *testing.T) {
 	f.ObserveRead(makeState(2), time.Now().Add(time.Nanosecond))
 	require.Equal(t, 2, getLinkCount(), "after a read that follows a low prediction")
 }
+
+func TestWriterRefusesAViewThatAStatHasSelectedDuringItsOpen(t *testing.T) {
+	attributes := &namespacepb.Attributes{Inode: 2, Mode: syscall.S_IFREG, LinkCount: 1}
+	state := metaclient.State{InodeState: &namespacepb.InodeState{Attributes: attributes}}
+	f := (&Table{client: &fsclient.Client{Clock: new(hlc.Clock)}}).AcquireFile(state)
+	writerView, err := f.SelectView(t.Context(), ViewRequest{Kind: SharedView, NewID: 1})
+	require.NoError(t, err)
+	request := OpenRequest{Flags: syscall.O_WRONLY | syscall.O_TRUNC, Route: AfterOnlyLookup}
+	statView, err := f.SelectView(t.Context(), ViewRequest{Kind: SharedView, NewID: 2})
+	require.NoError(t, err)
+	require.Same(t, writerView, statView)
+
+	h := &Handle{file: f, view: writerView, flags: request.Flags}
+	require.ErrorIs(t, writerView.attachLocked(t.Context(), h, preparedOpen{OpenRequest: request}), syscall.ESTALE)
+}

@@ -123,8 +123,7 @@ func (v *View) replacePadding(ctx context.Context, size int64) error {
 			_, err := v.applyContentChange(ctx, nil)
 			return err
 		case isOverdue && writeErr != nil:
-			return fmt.Errorf("inode %d has grown, but its last page is mapped or spliced and cannot be written: %w",
-				f.number, writeErr)
+			return f.describeUnwritablePage(writeErr)
 		case !isFirst && !ctxtime.Sleep(ctx, paddingRetryInterval):
 			return ctx.Err()
 		case f.table.cache.CanWaitForInodeLock(ctx, v.ID):
@@ -139,6 +138,11 @@ func (v *View) replacePadding(ctx context.Context, size int64) error {
 			return err
 		}
 	}
+}
+
+func (f *File) describeUnwritablePage(writeErr error) error {
+	return fmt.Errorf("inode %d has grown, but its last page is mapped or spliced and cannot be written: %w",
+		f.number, writeErr)
 }
 
 var errInodeLocked = errors.New("the caller holds the kernel's lock of the inode")

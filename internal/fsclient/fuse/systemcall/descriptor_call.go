@@ -6,7 +6,7 @@ import "golang.org/x/sys/unix"
 func (c Call) MaySeek() bool {
 	_, isRead := readDescriptorIndexes[c.number]
 	_, isStat := c.GetStatDescriptor()
-	return c.thread == 0 || !isRead && !isStat
+	return c.thread == 0 || !isRead && !isStat && !c.IsStatByPath()
 }
 
 // GetStatDescriptor returns the descriptor of an fstat, or of its equivalents with AT_EMPTY_PATH.
