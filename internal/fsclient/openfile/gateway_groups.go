@@ -64,8 +64,8 @@ func (w *workingCopy) prepareGroupSplit(ctx context.Context) (finishLocked func(
 	}
 }
 
-// borrowGroupBytes is borrowAt for a direct read. A merge changes the bytes of a gateway's working copy before the split
-// moves h, so it repeats a read that was concurrent with those steps.
+// borrowGroupBytes is borrowAt for a direct read. A merge changes the bytes of a gateway's working copy before the
+// split moves h, so it repeats a read that was concurrent with those steps.
 func (h *Handle) borrowGroupBytes(ctx context.Context, buffer []byte, offset int64) (filedata.BorrowedBytes, error) {
 	f := h.file
 	if !f.table.isGateway {
