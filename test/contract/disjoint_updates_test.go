@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // These cases check the saves that overwrite data, and still merge with those of another machine.
@@ -78,4 +79,44 @@ func testFillOfAWholeHoleIsNoRewrite(f fixture) {
 	f.b.openFile(os.O_WRONLY).writeAt(1, "bb").closeFile()
 	first.requireFailedSave()
 	require.Equal(f, "\x00bb", f.a.loadFile())
+}
+
+// Each second writer leaves the bytes that the first one changes as they were.
+func testWritersOfTheWholeFileNeverMerge(f fixture) {
+	f.a.saveFile("00")
+	first := f.a.openFile(os.O_RDWR).writeAt(0, "aa")
+	f.b.openFile(os.O_RDWR).writeAt(0, "00b").closeFile()
+	first.closeFile()
+	require.Equal(f, "aa", f.b.loadFile())
+
+	f.a.saveSparseFile("\x00")
+	first = f.a.openFile(os.O_WRONLY).writeAt(0, "a")
+	f.b.openFile(os.O_WRONLY|os.O_TRUNC).writeAt(0, "\x00b").closeFile()
+	first.requireFailedSave()
+	require.Equal(f, "\x00b", f.a.loadFile())
+
+	// These write only their differences, and then set the size.
+	f.a.saveFile("000")
+	first = f.a.openFile(os.O_RDWR).writeAt(0, "a").truncateTo(3)
+	f.b.openFile(os.O_RDWR).writeAt(2, "b").truncateTo(3).closeFile()
+	first.requireFailedSave()
+	require.Equal(f, "00b", f.a.loadFile())
+}
+
+func testWriterOfAWholeHoleWinsAfterItsSync(f fixture) {
+	f.a.saveSparseFile("\x00\x00")
+	first := f.a.openFile(os.O_WRONLY).writeAt(0, "a").syncFile()
+	f.b.openFile(os.O_WRONLY).writeAt(0, "bb").closeFile()
+	first.writeAt(1, "a").closeFile()
+	require.Equal(f, "aa", f.b.loadFile())
+}
+
+func testLockedOverwriteOfAShortFileMerges(f fixture) {
+	f.a.saveFile("0")
+	first := f.a.openFile(os.O_RDWR).lockRange(0, 2).writeAt(0, "aa")
+	f.b.openFile(os.O_WRONLY).writeAt(2, "bb").closeFile()
+	first.closeFile()
+	actual := f.b.loadFile()
+	require.Contains(f, []string{"aabb", "aa"}, actual)
+	knownbug.ExpectFailure(f, "merges-4", actual == "aa", "the locked chunk has replaced the other machine's")
 }

@@ -30,6 +30,9 @@ var parallelWriterCases = []func(fixture){
 	testOverwrittenSaveOfAWriterPreventsItsMerge,
 	testHeaderUpdateKeepsRepeatedFills,
 	testFillOfAWholeHoleIsNoRewrite,
+	testWritersOfTheWholeFileNeverMerge,
+	testWriterOfAWholeHoleWinsAfterItsSync,
+	testLockedOverwriteOfAShortFileMerges,
 	testFailedSaveIsInHistory,
 	testFailedSaveWithManyExtentsIsInHistory,
 	testRandomWritersLoseNoSave,
@@ -259,9 +262,10 @@ type cellWriter struct {
 	// offsets has the writes so far, of which the first savedCount are saved.
 	offsets    []int
 	savedCount int
-	// baseSize is the size of the version that the writer edits. wasNonempty is set if the first had data.
-	baseSize                             int
-	wasNonempty, hasTruncated, hasFailed bool
+	// baseSize is the size of the version that the writer edits. wasNonempty is set if the first had data, and
+	// hadSize also if it was a hole.
+	baseSize                                      int
+	wasNonempty, hadSize, hasTruncated, hasFailed bool
 }
 
 func (f fixture) planCellWriter(cell rewriteCell, index int, machine actor) (steps []func()) {
@@ -274,7 +278,7 @@ func (f fixture) planCellWriter(cell rewriteCell, index int, machine actor) (ste
 	steps = append(steps, func() { w.opened = machine.openFile(flags) })
 	recordBase := sync.OnceFunc(func() {
 		base := f.loadSavedFile()
-		w.baseSize, w.wasNonempty = len(base), strings.Trim(base, "\x00") != ""
+		w.baseSize, w.wasNonempty, w.hadSize = len(base), strings.Trim(base, "\x00") != "", base != ""
 	})
 	if style.truncation == "ftruncate" {
 		steps = append(steps, func() {
@@ -314,8 +318,9 @@ func (w *cellWriter) addChunks(content string, offsets []int) string {
 
 func (w *cellWriter) checkSave(operation string) {
 	expected, own := w.loadSavedFile(), w.addChunks("", w.offsets)
-	isRewriter := w.hasTruncated ||
-		w.wasNonempty && len(own) >= w.baseSize && !strings.Contains(own[:w.baseSize], "\x00")
+	hasWritten := func(size int) bool { return len(own) >= size && !strings.Contains(own[:size], "\x00") }
+	isRewriter := w.hasTruncated || w.wasNonempty && hasWritten(w.baseSize) ||
+		w.hadSize && hasWritten(max(w.baseSize, len(expected)))
 	failure := w.opened.actor.execute(call{Operation: operation, FileID: w.opened.id}).Error
 	switch {
 	case failure != "":
@@ -329,7 +334,7 @@ func (w *cellWriter) checkSave(operation string) {
 	}
 	w.requireOneOf([]string{expected}, w.loadSavedFile(), operation, w.cell.styles, w.offsets)
 	w.savedCount, w.baseSize, w.hasFailed = len(w.offsets), len(expected), failure != ""
-	w.wasNonempty = w.wasNonempty && !w.hasFailed
+	w.wasNonempty, w.hadSize = w.wasNonempty && !w.hasFailed, w.hadSize && !w.hasFailed
 }
 
 // loadSavedFile reads the newest version through a third client, which sees no unsaved bytes.

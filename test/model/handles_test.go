@@ -38,9 +38,10 @@ type handle struct {
 	edits       edits
 	unsaved     unsavedChanges
 	// isTruncator is set by O_TRUNC and by the truncation of a nonempty file to 0, and isRewriter also by a saved
-	// complete overwrite. wasNonempty is set if the first base had data. savedRanges are the ranges of earlier saves.
-	isTruncator, isRewriter, wasNonempty bool
-	savedRanges                          []edit
+	// complete overwrite. wasNonempty is set if the first base had data, and hadSize also if it was a hole.
+	isTruncator, isRewriter, wasNonempty, hadSize bool
+	// savedRanges are the ranges of earlier saves.
+	savedRanges []edit
 }
 
 func (h *handle) isAppending() bool { return h.flags&os.O_APPEND != 0 }
@@ -48,7 +49,7 @@ func (h *handle) isAppending() bool { return h.flags&os.O_APPEND != 0 }
 func (h *handle) beginAccess() {
 	if h.isFollowing {
 		h.moveToNewestVersion()
-		h.isFollowing, h.wasNonempty = false, hasData(h.contents)
+		h.isFollowing, h.wasNonempty, h.hadSize = false, hasData(h.contents), len(h.contents) > 0
 	}
 }
 
@@ -63,7 +64,7 @@ func (r *modelRun) saveContents(h *handle) errnos {
 	case h.isDirty:
 		saved := save{edits: h.edits, owner: h.owner, isFill: h.isFill(), isOnlyExtension: h.isOnlyExtension()}
 		changed, missedCount := h.listChangedRanges(), len(file.saves)-h.unsaved.saveCount
-		hasOverwrittenFile := h.hasOverwrittenFile()
+		hasOverwrittenFile, comparedMergeCount := h.hasOverwrittenFile(), r.comparedMergeCount
 		switch {
 		case missedCount == 0:
 			saved.keepsNoByte = h.unsaved.keptSize == 0
@@ -88,9 +89,11 @@ func (r *modelRun) saveContents(h *handle) errnos {
 			return errnos{syscall.EIO}
 		}
 		saved.isFill = saved.isFill || len(file.contents) == 0 && h.unsaved.keptSize == 0 && len(changed) == 0
-		if h.isRewriter = h.isRewriter || hasOverwrittenFile; h.wasNonempty {
+		if h.isRewriter = h.isRewriter || hasOverwrittenFile; h.hadSize {
 			h.savedRanges = append(h.savedRanges, changed...)
 		}
+		saved.isOverwrite = h.isRewriter && !saved.isFill && comparedMergeCount == r.comparedMergeCount
+		saved.hasExactSize = h.hasExactSize()
 		file.addSave(saved, h.contents)
 		h.moveToNewestVersion()
 	}

@@ -27,6 +27,8 @@ type save struct {
 	isAppend bool
 	// isFill and isOnlyExtension relate the version to its predecessor.
 	isFill, isOnlyExtension bool
+	// isOverwrite and hasExactSize are set if the writer has declared the whole file, and its size.
+	isOverwrite, hasExactSize bool
 	// undoneCount is the number of directly preceding saves that this one has replaced.
 	undoneCount int
 	// lastRewrite is the number, from 1, of the latest save with keepsNoByte from which this one derives.

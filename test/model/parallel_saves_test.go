@@ -107,13 +107,26 @@ func (h *handle) mayReplaceNewest() bool {
 		h.getWrittenPrefixSize() >= max(len(h.node.contents), 1)
 }
 
+func (h *handle) hasExactSize() bool {
+	return len(h.contents) > 0 && len(h.contents) == h.unsaved.truncatedSize
+}
+
+// competesWith reports whether the writer of missed has declared bytes that h has changed, or the size as h has.
+func (h *handle) competesWith(missed save) bool {
+	changesBase := slices.ContainsFunc(h.edits.writes, func(written edit) bool {
+		return written.start < min(written.end, len(h.contents), h.unsaved.baseSize)
+	})
+	return missed.isOverwrite && (!hasData(h.unsaved.base) || changesBase) || missed.hasExactSize && h.hasExactSize()
+}
+
 // conflictsWithNewest reports whether the missed saves have rewritten the file, or changed a byte or size that h has.
 func (h *handle) conflictsWithNewest() bool {
 	newest, base, size := h.node.contents, h.unsaved.base, len(h.contents)
 	isTruncated := h.unsaved.keptSize < len(base)
 	setsSize := isTruncated || size > 0 && size == h.unsaved.truncatedSize
 	isShortened := len(newest) < min(len(base), size)
-	if hasData(base) && h.node.saves[len(h.node.saves)-1].lastRewrite > h.unsaved.saveCount ||
+	if slices.ContainsFunc(h.node.saves[h.unsaved.saveCount:], h.competesWith) ||
+		hasData(base) && h.node.saves[len(h.node.saves)-1].lastRewrite > h.unsaved.saveCount ||
 		setsSize && len(newest) > max(len(base), size) || isShortened && (setsSize || size > len(base)) {
 		return true
 	}

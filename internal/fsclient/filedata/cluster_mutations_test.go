@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -91,6 +92,9 @@ func (c *fakeCluster) commitLocked(commit *namespacepb.Commit) (*namespacepb.Ino
 	isAppend := commit.Mode == namespacepb.CommitMode_COMMIT_MODE_APPEND
 	if parent == nil && !isAppend {
 		return nil, fserr.New(fserr.NotFound, "version %d", commit.BaseVersion)
+	}
+	if commit.ExpectedVersion != nil && *commit.ExpectedVersion != newest.number {
+		return nil, fserr.FromErrno(syscall.EAGAIN)
 	}
 	if err := c.checkExtentsLocked(commit); err != nil {
 		return nil, err

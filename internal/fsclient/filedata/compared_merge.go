@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"syscall"
 	"time"
@@ -19,9 +20,16 @@ import (
 
 const (
 	// Each failed attempt means that another save has succeeded. Together they wait for about two minutes.
-	maxMergeAttempts             = 256
-	minMergeDelay, maxMergeDelay = time.Millisecond, time.Second
+	maxMergeAttempts = 256
+	minMergeDelay    = time.Millisecond
 )
+
+// maxMergeDelay is a variable for tests.
+var maxMergeDelay = time.Second
+
+// errMergeOvertaken is no conflict, so it lets no overwriter replace the saves with which it could merge.
+var errMergeOvertaken = fmt.Errorf("other saves have overtaken %d attempts to merge with them: %w",
+	maxMergeAttempts, syscall.EIO)
 
 // MergeOptions gives a save what it needs to merge with the versions that it has missed.
 type MergeOptions struct {
@@ -70,13 +78,16 @@ func isOvertaken(err error) bool {
 	return errors.Is(err, ErrConflict) && !errors.Is(err, ErrDeadlinePassed)
 }
 
-// mergeByComparison applies the changes of plan to the newest version, or fails with MergeOptions.Refusal or
-// ErrUndoesSave. The caller holds operationMu.
+// mergeByComparison applies the changes of plan to the newest version, or fails with MergeOptions.Refusal,
+// ErrUndoesSave or errMergeOvertaken. The caller holds operationMu.
 func (w *Writer) mergeByComparison(ctx context.Context, plan *commitPlan) (*namespacepb.InodeState, error) {
 	options := plan.options
 	written, isComplete := options.Merge.ListWrittenRanges()
 	delays := backoff.New(minMergeDelay, maxMergeDelay)
-	for attempt := 0; isComplete && attempt < maxMergeAttempts; attempt++ {
+	for attempt := 0; isComplete; attempt++ {
+		if attempt == maxMergeAttempts {
+			return nil, errMergeOvertaken
+		}
 		newest, err := retryDuringOutage(ctx, w.store, func() (Version, error) { return options.Merge.ReadNewest(ctx) })
 		if err != nil {
 			return nil, err
@@ -109,8 +120,7 @@ func (w *Writer) attemptMerge(
 		unsaved.Add(next.offset, next.end())
 	}
 	changed := UniteRanges(written.Clip(0, plan.size), unsaved)
-	if !plan.canMergeSizes(newest, changed.GetEnd()) ||
-		plan.parent.allocatedBytes > 0 && newest.ID > plan.parent.ID && !newest.HasNoRewriteAfter(plan.parent) {
+	if !plan.canMergeSizes(newest, changed.GetEnd()) || plan.competesWithMissedSave(newest, changed) {
 		return nil, ErrUndoesSave
 	}
 	changed.Add(merged.keepSize, newest.Size)
@@ -132,6 +142,15 @@ func (w *Writer) attemptMerge(
 	state, err := merged.run(ctx)
 	plan.parentID, plan.discardedID = merged.parentID, 0
 	return state, err
+}
+
+// competesWithMissedSave reports whether a save that leads to newest has declared bytes that p changes, or the whole
+// file as p does. A comparison cannot show that, because such a writer may have written, or skipped, equal bytes.
+func (p *commitPlan) competesWithMissedSave(newest Version, changed RangeSet) bool {
+	hasData, isOverwritten := p.parent.allocatedBytes > 0, newest.record.GetLastOverwrite() > p.parent.ID
+	return hasData && newest.ID > p.parent.ID && !newest.HasNoRewriteAfter(p.parent) ||
+		isOverwritten && (!hasData || len(changed.Clip(0, p.parent.Size)) > 0) ||
+		p.save.HasExactSize && newest.record.GetLastExactSize() > p.parent.ID
 }
 
 // setsSize reports whether the writer has truncated the file to the size of p, rather than only extended it.
@@ -165,6 +184,7 @@ func (w *Writer) planMerge(plan *commitPlan, newest Version) *commitPlan {
 	default:
 		merged.size = max(plan.size, newest.Size)
 	}
+	merged.save.HasExactSize = plan.save.HasExactSize && merged.size == plan.size
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	for _, next := range plan.extents {

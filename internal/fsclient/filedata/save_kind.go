@@ -23,14 +23,15 @@ type writeHistory struct {
 	isRewriter bool
 	// isTruncator is set by O_TRUNC, and by the truncation of a nonempty file to 0.
 	isTruncator bool
-	// wasNonempty is set if the file had data, and not only a hole, at first. Only then savedRanges has the lowest
-	// ranges that were saved.
+	// wasNonempty is set if the file had data, and not only a hole, at first.
 	wasNonempty bool
+	// hadSize is also set for a hole. Only then savedRanges has the lowest ranges that were saved.
+	hadSize     bool
 	savedRanges RangeSet
 }
 
 func newWriteHistory(base Version) writeHistory {
-	return writeHistory{wasNonempty: base.allocatedBytes > 0}
+	return writeHistory{wasNonempty: base.allocatedBytes > 0, hadSize: base.Size > 0}
 }
 
 // MarkRewriter records an O_TRUNC, which makes a rewriter even if the file is empty.
@@ -57,7 +58,7 @@ func (w *Writer) listWrittenRangesLocked() RangeSet {
 // recordSavedRangesLocked follows save, and precedes the reset of the overlay.
 func (w *Writer) recordSavedRangesLocked(save *namespacepb.Save) {
 	w.history.isRewriter = w.history.isRewriter || save.Kind == namespacepb.SaveKind_SAVE_KIND_OVERWRITE
-	if w.history.wasNonempty && !w.history.isRewriter && w.changes.hasPositionalChange {
+	if w.history.hadSize && !w.history.isRewriter && w.changes.hasPositionalChange {
 		written := w.listWrittenRangesLocked().Clip(0, w.content.size)
 		w.history.savedRanges = append(RangeSet(nil), written[:min(len(written), maxSavedRanges)]...)
 	}

@@ -161,8 +161,21 @@ func (e *execution) recordLineage(
 		return
 	}
 	published.Session, published.SessionOrigin = uint64(e.session), e.getLastForeignVersion(newest)
-	if e.isFill(newest, commit, edit) {
+	isFill := e.isFill(newest, commit, edit)
+	if isFill {
 		published.FillDepth = published.Number - getFillOrigin(newest)
+	}
+	if !e.isAtLeast(version.Format8) {
+		return
+	}
+	save := e.getSave(commit)
+	published.LastOverwrite, published.LastExactSize = newest.GetLastOverwrite(), newest.GetLastExactSize()
+	if kind := save.GetKind(); !isFill &&
+		(kind == namespacepb.SaveKind_SAVE_KIND_OVERWRITE || kind == namespacepb.SaveKind_SAVE_KIND_REWRITE) {
+		published.LastOverwrite = published.Number
+	}
+	if save.GetHasExactSize() {
+		published.LastExactSize = published.Number
 	}
 }
 

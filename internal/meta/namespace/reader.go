@@ -142,7 +142,8 @@ func makeState(inode *shardpb.InodeRecord, extentLimit int) *namespacepb.InodeSt
 func makeVersion(stored *shardpb.VersionRecord, extentLimit int) *namespacepb.Version {
 	version := &namespacepb.Version{
 		Number: stored.GetNumber(), Size: stored.GetSize(), ExtendsFrom: stored.GetExtendsFrom(),
-		LastRewrite: stored.GetLastRewrite(),
+		LastRewrite: stored.GetLastRewrite(), LastOverwrite: stored.GetLastOverwrite(),
+		LastExactSize: stored.GetLastExactSize(),
 	}
 	extents := stored.GetRoot().GetExtents()
 	version.Extents = slices.Clip(extents[:min(len(extents), extentLimit)])

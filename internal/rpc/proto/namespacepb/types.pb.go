@@ -645,7 +645,11 @@ type Version struct {
 	EndOffset uint64    `protobuf:"varint,5,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	// The latest version or draft that kept no byte of its base, among this one and
 	// those from which it derives. 0 before format 3, and 1 if it predates format 3.
-	LastRewrite   uint64 `protobuf:"varint,6,opt,name=last_rewrite,json=lastRewrite,proto3" json:"last_rewrite,omitempty"`
+	LastRewrite uint64 `protobuf:"varint,6,opt,name=last_rewrite,json=lastRewrite,proto3" json:"last_rewrite,omitempty"`
+	// From format 8, the latest published versions up to this one whose writers declared the whole file: by a
+	// rewrite or a complete overwrite that was no fill, and by Save.has_exact_size.
+	LastOverwrite uint64 `protobuf:"varint,7,opt,name=last_overwrite,json=lastOverwrite,proto3" json:"last_overwrite,omitempty"`
+	LastExactSize uint64 `protobuf:"varint,8,opt,name=last_exact_size,json=lastExactSize,proto3" json:"last_exact_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +722,20 @@ func (x *Version) GetEndOffset() uint64 {
 func (x *Version) GetLastRewrite() uint64 {
 	if x != nil {
 		return x.LastRewrite
+	}
+	return 0
+}
+
+func (x *Version) GetLastOverwrite() uint64 {
+	if x != nil {
+		return x.LastOverwrite
+	}
+	return 0
+}
+
+func (x *Version) GetLastExactSize() uint64 {
+	if x != nil {
+		return x.LastExactSize
 	}
 	return 0
 }
@@ -1488,7 +1506,7 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12!\n" +
 	"\fblock_offset\x18\x04 \x01(\rR\vblockOffset\x12!\n" +
 	"\fblock_length\x18\x05 \x01(\rR\vblockLength\x12\x14\n" +
-	"\x05stamp\x18\x06 \x01(\x04R\x05stamp\"\xce\x01\n" +
+	"\x05stamp\x18\x06 \x01(\x04R\x05stamp\"\x9d\x02\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
@@ -1496,7 +1514,9 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\aextents\x18\x04 \x03(\v2\x18.vulcan.namespace.ExtentR\aextents\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x05 \x01(\x04R\tendOffset\x12!\n" +
-	"\flast_rewrite\x18\x06 \x01(\x04R\vlastRewrite\"\xec\x01\n" +
+	"\flast_rewrite\x18\x06 \x01(\x04R\vlastRewrite\x12%\n" +
+	"\x0elast_overwrite\x18\a \x01(\x04R\rlastOverwrite\x12&\n" +
+	"\x0flast_exact_size\x18\b \x01(\x04R\rlastExactSize\"\xec\x01\n" +
 	"\n" +
 	"InodeState\x12<\n" +
 	"\n" +

@@ -131,6 +131,8 @@ func (m *Version) CloneVT() *Version {
 	r.ExtendsFrom = m.ExtendsFrom
 	r.EndOffset = m.EndOffset
 	r.LastRewrite = m.LastRewrite
+	r.LastOverwrite = m.LastOverwrite
+	r.LastExactSize = m.LastExactSize
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*Extent, len(rhs))
 		for k, v := range rhs {
@@ -578,6 +580,12 @@ func (this *Version) EqualVT(that *Version) bool {
 		return false
 	}
 	if this.LastRewrite != that.LastRewrite {
+		return false
+	}
+	if this.LastOverwrite != that.LastOverwrite {
+		return false
+	}
+	if this.LastExactSize != that.LastExactSize {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1264,6 +1272,16 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastExactSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastExactSize))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LastOverwrite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOverwrite))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LastRewrite != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRewrite))
@@ -2106,6 +2124,12 @@ func (m *Version) SizeVT() (n int) {
 	}
 	if m.LastRewrite != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRewrite))
+	}
+	if m.LastOverwrite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastOverwrite))
+	}
+	if m.LastExactSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastExactSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3436,6 +3460,44 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastRewrite |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOverwrite", wireType)
+			}
+			m.LastOverwrite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastOverwrite |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExactSize", wireType)
+			}
+			m.LastExactSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastExactSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

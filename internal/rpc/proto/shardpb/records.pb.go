@@ -988,6 +988,9 @@ type VersionRecord struct {
 	// From format 5. The session that committed every published version in (session_origin, number].
 	Session       uint64 `protobuf:"varint,12,opt,name=session,proto3" json:"session,omitempty"`
 	SessionOrigin uint64 `protobuf:"varint,13,opt,name=session_origin,json=sessionOrigin,proto3" json:"session_origin,omitempty"`
+	// From format 8. See the fields of these names in Version.
+	LastOverwrite uint64 `protobuf:"varint,16,opt,name=last_overwrite,json=lastOverwrite,proto3" json:"last_overwrite,omitempty"`
+	LastExactSize uint64 `protobuf:"varint,17,opt,name=last_exact_size,json=lastExactSize,proto3" json:"last_exact_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,6 +1140,20 @@ func (x *VersionRecord) GetSession() uint64 {
 func (x *VersionRecord) GetSessionOrigin() uint64 {
 	if x != nil {
 		return x.SessionOrigin
+	}
+	return 0
+}
+
+func (x *VersionRecord) GetLastOverwrite() uint64 {
+	if x != nil {
+		return x.LastOverwrite
+	}
+	return 0
+}
+
+func (x *VersionRecord) GetLastExactSize() uint64 {
+	if x != nil {
+		return x.LastExactSize
 	}
 	return 0
 }
@@ -3276,7 +3293,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x15has_removed_hard_link\x18G \x01(\bR\x12hasRemovedHardLink\x12\x1a\n" +
 	"\tset_id_ns\x18_ \x01(\x10R\asetIdNs\x12C\n" +
 	"\rseal_manifest\x18n \x01(\v2\x1e.vulcan.namespace.SealManifestR\fsealManifest\x12>\n" +
-	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\x93\x05\n" +
+	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\xe2\x05\n" +
 	"\rVersionRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
@@ -3298,7 +3315,9 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
 	"fill_depth\x18\v \x01(\x04R\tfillDepth\x12\x18\n" +
 	"\asession\x18\f \x01(\x04R\asession\x12%\n" +
-	"\x0esession_origin\x18\r \x01(\x04R\rsessionOriginB\x10\n" +
+	"\x0esession_origin\x18\r \x01(\x04R\rsessionOrigin\x12%\n" +
+	"\x0elast_overwrite\x18\x10 \x01(\x04R\rlastOverwrite\x12&\n" +
+	"\x0flast_exact_size\x18\x11 \x01(\x04R\rlastExactSizeB\x10\n" +
 	"\x0e_draft_extends\"\x90\x02\n" +
 	"\vEditSummary\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +

@@ -311,6 +311,8 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 	r.FillDepth = m.FillDepth
 	r.Session = m.Session
 	r.SessionOrigin = m.SessionOrigin
+	r.LastOverwrite = m.LastOverwrite
+	r.LastExactSize = m.LastExactSize
 	if rhs := m.DraftExtends; rhs != nil {
 		tmpVal := *rhs
 		r.DraftExtends = &tmpVal
@@ -1507,6 +1509,12 @@ func (this *VersionRecord) EqualVT(that *VersionRecord) bool {
 		return false
 	}
 	if this.IsReplacedAfterUpgrade != that.IsReplacedAfterUpgrade {
+		return false
+	}
+	if this.LastOverwrite != that.LastOverwrite {
+		return false
+	}
+	if this.LastExactSize != that.LastExactSize {
 		return false
 	}
 	if !this.DraftEdits.EqualVT(that.DraftEdits) {
@@ -3478,6 +3486,20 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.LastExactSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastExactSize))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.LastOverwrite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOverwrite))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsReplacedAfterUpgrade {
 		i--
@@ -5762,6 +5784,12 @@ func (m *VersionRecord) SizeVT() (n int) {
 	}
 	if m.IsReplacedAfterUpgrade {
 		n += 2
+	}
+	if m.LastOverwrite != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastOverwrite))
+	}
+	if m.LastExactSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastExactSize))
 	}
 	if m.DraftEdits != nil {
 		l = m.DraftEdits.SizeVT()
@@ -9010,6 +9038,44 @@ func (m *VersionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplacedAfterUpgrade = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOverwrite", wireType)
+			}
+			m.LastOverwrite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastOverwrite |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExactSize", wireType)
+			}
+			m.LastExactSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastExactSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DraftEdits", wireType)
