@@ -27,8 +27,11 @@ test: test-dependencies
 test-dependencies:
 	scripts/install-test-dependencies
 
+# The fault tests of blockclient have limits in wall time, so they do not share the CPUs with the other packages.
 test-unit:
-	go test -race -count 1 -timeout 30m $$(go list ./... | grep -vE '^$(MODULE)/(test/|internal/testing/simulation)')
+	go test -race -count 1 -timeout 30m \
+		$$(go list ./... | grep -vE '^$(MODULE)/(test/|internal/testing/simulation|internal/cluster/blockclient$$)')
+	go test -race -count 1 -timeout 30m ./internal/cluster/blockclient
 
 # A simulation runs one task at a time, so its tasks cannot race, and the race detector only makes it slower.
 test-simulation:

@@ -16,3 +16,5 @@
 - **The opposite error.** `TestSlowNodesAreNotHedgedWithoutBudget` once made 290 attempts. An attempt's age included its handshake, so a trial
   on an established connection made a slow node look hung. The age now restarts at the connection. In 48 runs on two contended cores,
   the most attempts fell from 303 to 244.
+- **Again.** At a load average of 130, one case of `TestPutUsesSparesBeforeTheUnacknowledgedDelay` passed its limit of 9 s. The limits are unchanged, and
+  `make test-unit` runs this package after the others. A fake clock would need in-memory connections.
