@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 var clientScripts = map[string]string{
@@ -69,11 +71,27 @@ func TestClientsShareFilesWithAMount(t *testing.T) {
 			for path, contents := range map[string][]byte{"large": large, "a/small": []byte("data"), "a.b c+ü": nil} {
 				require.NoError(t, os.WriteFile(filepath.Join(directory, "tree", path), contents, 0o644))
 			}
-			// Without inherited variables or a home, no client finds other credentials, endpoints or proxies.
-			runScript(t.Context(), t, directory, strings.Fields(`PATH=/usr/bin:/bin LANG=C.UTF-8 HOME=`+directory+`
-				AWS_EC2_METADATA_DISABLED=true AWS_DEFAULT_REGION=us-east-1
-				AWS_ACCESS_KEY_ID=`+f.access.AccessKey+` AWS_SECRET_ACCESS_KEY=`+f.access.SecretKey+`
-				ENDPOINT=`+f.access.Endpoint+` BUCKET=`+f.access.Bucket+` MOUNTED=`+f.bucketPath), script)
+			f.runClientScript(t, directory, script)
 		})
 	}
+}
+
+// runClientScript inherits no variables or home, so no client finds other credentials, endpoints or proxies.
+func (f *fixture) runClientScript(t *testing.T, directory, script string) {
+	runScript(t.Context(), t, directory, strings.Fields(`PATH=/usr/bin:/bin LANG=C.UTF-8 HOME=`+directory+`
+		AWS_EC2_METADATA_DISABLED=true AWS_DEFAULT_REGION=us-east-1
+		AWS_ACCESS_KEY_ID=`+f.access.AccessKey+` AWS_SECRET_ACCESS_KEY=`+f.access.SecretKey+`
+		ENDPOINT=`+f.access.Endpoint+` BUCKET=`+f.access.Bucket+` MOUNTED=`+f.bucketPath), script)
+}
+
+func TestMoveOntoALinkToItsSourceKeepsTheFile(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.runClientScript(t, t.TempDir(), `
+		export RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=false RCLONE_S3_ENDPOINT=$ENDPOINT
+		export RCLONE_S3_ACCESS_KEY_ID=$AWS_ACCESS_KEY_ID RCLONE_S3_SECRET_ACCESS_KEY=$AWS_SECRET_ACCESS_KEY
+		echo reads >file; rclone copyto file ":s3:$BUCKET/work"; ln -s work "$MOUNTED/result"
+		rclone moveto ":s3:$BUCKET/work" ":s3:$BUCKET/result"`)
+	_, err := os.Stat(f.bucketPath + "/result")
+	knownbug.ExpectFailure(t, "gateways-15", os.IsNotExist(err), "rclone has deleted the link's target")
 }

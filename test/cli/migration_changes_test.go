@@ -114,7 +114,9 @@ func (f migrationFixture) testLeftovers(t *testing.T) {
 		update >/dev/null; suffix=ABCDEFGHIJKLMNOPQRSTUVWXYZ
 		for tree in $mounted back; do ln $tree/large $tree/plain/.vulcan-copy-ARCHIVEL$suffix; done
 		echo partial > back/.vulcan-copy-ARCHIVEF$suffix
-		update >/dev/null; compare source $mounted; compare source back`))
+		update >/dev/null; compare source $mounted; compare source back
+		mkdir single; echo partial > single/.vulcan-copy-ARCHIVEF$suffix
+		vulcan get --update $remote/large single >/dev/null; test "$(ls -A single)" = large`))
 }
 
 func (f migrationFixture) testProtectedDestinations(t *testing.T) {
@@ -144,7 +146,7 @@ func (f migrationFixture) testWorkersInReadOnlyDirectories(t *testing.T) {
 			run_workers as_member get --update --verify $remote/tree/. back
 			compare tree $mounted/tree; compare tree back
 		}
-		copy; setfattr -x user.sample tree/*; copy`))
+		copy; setfattr -x user.sample tree/*; chmod u+w tree/1/1; echo edited > tree/1/1; copy`))
 }
 
 func (f migrationFixture) testEqualInodeNumberOfAnotherCluster(t *testing.T) {

@@ -31,8 +31,9 @@ func (c *copier) checkReplaceable(ctx context.Context, task copyTask) error {
 			return fmt.Errorf("the destination exists with the mode %#o, and is not a regular file", present.mode)
 		}
 	}
-	isEarlierCopy := present.uid == c.user.UID && task.source.mode&0o200 == 0 &&
-		(c.SkipsUnchanged || present.hasTimeOf(task.source))
+	// The repeated copy of a tree also follows a source that has become writable.
+	isEarlierCopy := present.uid == c.user.UID && (c.SkipsUnchanged && task.top != nil ||
+		task.source.mode&0o200 == 0 && (c.SkipsUnchanged || present.hasTimeOf(task.source)))
 	if !present.isRegular() || isEarlierCopy || c.user.UID == 0 {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -130,6 +131,11 @@ func (c *copier) copyPaths(
 			return Result{}, err
 		}
 		tasks[index] = task
+	}
+	// A tree does this for its own directories, and the cluster for its files.
+	isFile := func(task copyTask) bool { return !task.source.isDirectory() }
+	if _, isLocal := to.(localDirectory); isLocal && slices.ContainsFunc(tasks, isFile) {
+		c.removeLeftovers(ctx, to)
 	}
 	runPass := func(ctx context.Context, group *forkjoin.Group) error {
 		for _, task := range tasks {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 )
 
@@ -10,9 +11,12 @@ func TestNoDeleteOrListingFollowsALinkToADirectory(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.requireSuccess(f.putObject("run42/sub/sample", "reads"), f.putObject("run42/empty/", ""),
 		f.files.Symlink(ctx, "run42", "latest"))
-	for _, prefix := range []string{"latest", "latest/", "latest/sub/", "latest/sub/sam"} {
-		require.Empty(t, f.listKeys(prefix, "", 1000), prefix)
+	for _, prefix := range []string{"latest/", "latest/sub/", "latest/sub/sam"} {
+		_, err := f.s3.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: bucketName, Prefix: &prefix})
+		f.requireCode("AccessDenied", err)
 	}
+	require.Empty(t, f.listKeys("latest", "", 1000))
+	require.Empty(t, f.listKeys("latest/absent/", "", 1000))
 	f.requireCode("AccessDenied", f.deleteObject("latest/sub/sample"))
 	f.requireCode("AccessDenied", f.deleteObject("latest/empty/"))
 	f.requireSuccess(f.deleteObject("latest/absent"), f.deleteObject("latest"), f.deleteObject("latest/"))

@@ -41,7 +41,9 @@ func (f *fileBackend) openCopySource(
 		return source, err
 	}
 	source.isDestination = address.isEqual(destination)
-	source.restriction, err = readRestriction(source.openedFile)
+	if source.restriction, err = readRestriction(source.openedFile); err == nil && source.restriction.Mode == 0 {
+		source.restriction, err = readDirectoryRestriction(address, destination)
+	}
 	if err = cmp.Or(err, address.checkNotAlias(destination),
 		backend.EvaluateCopySourcePreconditions(source.ETag, source.info.ModTime(), conditions)); err != nil {
 		source.Discard()

@@ -121,13 +121,21 @@ func checkEncodable(request context.Context, key string) error {
 	return nil
 }
 
-// visitPrefix adds the keys of the deepest directory that the prefix names, unless a symbolic link leads there.
+// visitPrefix adds the keys of the deepest directory that the prefix names. It fails if a symbolic link leads
+// there, because a client would take an empty listing for deleted keys.
 func (l *listing) visitPrefix() error {
 	directoryKey := strings.Clone(l.prefix[:strings.LastIndexByte(l.prefix, '/')+1])
 	if _, keyErr := parseKey(directoryKey); keyErr != nil && directoryKey != "" || l.maxCount == 0 {
 		return nil //nolint:nilerr // No key has such a prefix.
 	}
-	if link, err := l.findLinkedDirectory(strings.TrimSuffix(directoryKey, "/")); link != "" || err != nil {
+	link, err := l.findLinkedDirectory(strings.TrimSuffix(directoryKey, "/"))
+	if err == nil && link != "" {
+		if _, err = l.files.Stat(l.ctx, directoryKey); err == nil {
+			return describeError(s3err.ErrAccessDenied,
+				fmt.Sprintf("%q is a symbolic link. List the directory by its own key.", link))
+		}
+	}
+	if err != nil {
 		return ignoreAbsence(err)
 	}
 	return l.visitDirectory(directoryKey)

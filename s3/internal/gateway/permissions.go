@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"path"
+	"strings"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/client"
@@ -10,8 +13,11 @@ import (
 )
 
 const (
-	ownerPermissions = 0o600
-	readableByAll    = 0o044
+	ownerPermissions  = 0o600
+	groupPermissions  = 0o060
+	readableByAll     = 0o044
+	searchableByGroup = 0o010
+	searchableByAll   = 0o011
 )
 
 // restriction has the permissions of a copy's source that some users cannot read. The zero value is none.
@@ -32,6 +38,35 @@ func readRestriction(source *openedFile) (restriction, error) {
 		return restriction{}, nil
 	}
 	return restriction{GID: getAttributes(source.info).GID, Mode: mode | ownerPermissions, ACL: acl}, nil
+}
+
+// readDirectoryRestriction returns the restriction of the directories above source that are not above destination.
+func readDirectoryRestriction(source, destination objectAddress) (result restriction, _ error) {
+	b := source.bucket
+	for directory := source.key.getParent(); ; directory = path.Dir(directory) {
+		if b.name == destination.bucket.name &&
+			(directory == "." || strings.HasPrefix(string(destination.key), directory+"/")) {
+			return result, nil
+		}
+		info, statErr := b.files.Stat(b.ctx, directory)
+		acl, err := b.files.GetXattr(b.ctx, directory, posix.AccessACLXattr)
+		if errors.Is(err, syscall.ENODATA) {
+			err = nil
+		}
+		if err := cmp.Or(statErr, err); err != nil {
+			return result, ignoreAbsence(err) // The source has been removed since its open.
+		}
+		if mode := posix.ACL(acl).RestrictMode(uint32(info.Mode().Perm())); mode&searchableByAll != searchableByAll {
+			found := restriction{GID: getAttributes(info).GID, Mode: ownerPermissions}
+			if mode&searchableByGroup != 0 {
+				found.Mode |= groupPermissions
+			}
+			result = result.combine(found)
+		}
+		if directory == "." {
+			return result, nil
+		}
+	}
 }
 
 // combine returns a restriction that admits nobody whom r or other excludes.
@@ -57,20 +92,20 @@ func (b *bucket) applyRestriction(file *client.File, r restriction) error {
 		return err
 	}
 	// The user controls every name in the file's directory, and these calls have only that user's permissions.
-	path, mode := file.Name(), info.Mode().Perm()&r.Mode
-	if err := b.files.Chmod(b.ctx, path, mode&ownerPermissions); err != nil || mode&^ownerPermissions == 0 {
+	name, mode := file.Name(), info.Mode().Perm()&r.Mode
+	if err := b.files.Chmod(b.ctx, name, mode&ownerPermissions); err != nil || mode&^ownerPermissions == 0 {
 		return err
 	}
-	if err := b.files.Chown(b.ctx, path, -1, int(r.GID)); errors.Is(err, syscall.EPERM) {
+	if err := b.files.Chown(b.ctx, name, -1, int(r.GID)); errors.Is(err, syscall.EPERM) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	if len(r.ACL) > 0 {
-		return b.files.SetXattr(b.ctx, path, posix.AccessACLXattr, posix.ACL(r.ACL).WithMode(uint32(mode)))
+		return b.files.SetXattr(b.ctx, name, posix.AccessACLXattr, posix.ACL(r.ACL).WithMode(uint32(mode)))
 	}
-	if err := b.files.RemoveXattr(b.ctx, path, posix.AccessACLXattr); err != nil && !errors.Is(err, syscall.ENODATA) {
+	if err := b.files.RemoveXattr(b.ctx, name, posix.AccessACLXattr); err != nil && !errors.Is(err, syscall.ENODATA) {
 		return err
 	}
-	return b.files.Chmod(b.ctx, path, mode)
+	return b.files.Chmod(b.ctx, name, mode)
 }

@@ -88,3 +88,11 @@ func TestCopyHasTheReadersOfItsSource(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyOutOfAPrivateDirectoryIsPrivate(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(f.putObject("patients/a/file", "data"), f.files.Chmod(f.Context(), "patients", 0o700),
+		f.copyObject("runs/patients/a/file", "cohort/file"), f.copyObject("runs/patients/a/file", "patients/file"))
+	f.actAs(bob).requireGetCode("AccessDenied", "cohort/file")
+	require.Equal(t, fs.FileMode(0o644), f.statPath("patients/file").Mode())
+}

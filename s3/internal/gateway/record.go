@@ -112,8 +112,8 @@ func (r record) selectValidFields(file *client.File, info fs.FileInfo) (record, 
 	switch {
 	case info.IsDir(), r.Inode == attributes.Inode && r.Version == attributes.Version:
 		return r, nil
-	case r.BlockListHash == nil && r.Inode != attributes.Inode:
-		return record{Headers: r.Headers}, nil // Probably a restored file, but nothing proves its ETag.
+	case r.BlockListHash == nil && r.Inode != attributes.Inode && attributes.Version == 1:
+		return record{Headers: r.Headers}, nil // A copy that nobody has changed, but nothing proves its ETag.
 	case r.BlockListHash == nil:
 		return record{}, nil
 	}

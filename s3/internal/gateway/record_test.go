@@ -42,5 +42,7 @@ func TestRestoredObjectsKeepTheirRecords(t *testing.T) {
 		require.Regexp(t, `-1"$`, f.requireObject(directory+"rewritten", "c,d"))
 		require.Equal(t, metadata, f.headObject(directory+"old").Metadata)
 		require.Regexp(t, `-1"$`, f.requireObject(directory+"old", "data"))
+		require.NoError(t, f.writeFile(directory+"old", "edit"))
+		require.Empty(t, f.headObject(directory+"old").Metadata)
 	}
 }
