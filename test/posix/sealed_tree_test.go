@@ -31,6 +31,7 @@ func TestSealedTree(t *testing.T) {
 		testProcessInsideAnUnsealedTree,
 		testUnsealedTreeEnforcesNewModes,
 		testDescriptorsAfterAnUnseal,
+		testSealedDescriptorSeesAnImmediateAppend,
 		testUnsealDetachesNoMount,
 		testSealedTreeSurvivesGarbageCollection,
 		testSealedFileCanBeLocked,
@@ -285,9 +286,28 @@ func testDescriptorsAfterAnUnseal(t *testing.T, f fixture) {
 	require.Equal(t, "old\n", loadFile(t, getDescriptorLink(early)))
 
 	runShell(t, a, `echo new >> log`)
-	contents := readWholeFile(t, log)
-	require.Contains(t, []string{"old\n", "old\nnew\n"}, contents)
-	knownbug.ExpectFailure(t, "kernels-9", contents == "old\n", "a descriptor from a sealed tree misses an append")
+	waitUntil(t, "the descriptor has the append", func() bool { return readWholeFile(t, log) == "old\nnew\n" })
+	runShell(t, a, `echo last >> log`)
+	require.EqualValues(t, 13, statFile(t, log).Size)
+	require.Equal(t, "old\nnew\nlast\n", readWholeFile(t, log))
+}
+
+func testSealedDescriptorSeesAnImmediateAppend(t *testing.T, f fixture) {
+	a, b := f.createSealedTree(t)
+	isSizeStale := false
+	for round := 0; round < 20 && !isSizeStale; round++ { // The mount's periodic check can precede the append.
+		file := openFile(t, b+"/file", os.O_RDONLY)
+		sealedSize := statFile(t, file).Size
+		f.requireSealCommand(t, "unseal", a)
+		runShell(t, a, `echo new >> file`)
+		isSizeStale = statFile(t, file).Size == sealedSize
+		require.NoError(t, file.Close())
+		waitUntil(t, "the tree is sealed again", func() bool {
+			_, err := f.runSealCommand("seal", a)
+			return err == nil
+		})
+	}
+	knownbug.ExpectFailure(t, "kernels-9", isSizeStale, "fstat misses an append directly after an unseal")
 }
 
 func testUnsealDetachesNoMount(t *testing.T, f fixture) {

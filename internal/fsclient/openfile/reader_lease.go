@@ -26,15 +26,41 @@ const (
 
 // RegisterReader must follow each Open in a mount. It acts only for a handle that appends or reads saved bytes.
 func (h *Handle) RegisterReader(ctx context.Context) {
-	f, meta := h.file, h.file.table.client.Meta
+	f := h.file
 	readsSavedBytes := !h.IsWritable() || h.isReadable() && !h.isCreator && h.flags&syscall.O_TRUNC == 0
 	if !readsSavedBytes && !h.isAppender() {
 		return
 	}
 	f.mu.Lock()
-	h.isRegisteredReader, h.observesSize = readsSavedBytes, true
+	h.registerReaderLocked(readsSavedBytes)
 	f.mu.Unlock()
-	meta.AddReader(f.number, f.observeGrowth)
+	f.beginObservation(ctx)
+}
+
+func (h *Handle) registerReaderLocked(readsSavedBytes bool) {
+	h.isRegisteredReader, h.observesSize = readsSavedBytes, true
+	h.file.table.client.Meta.AddReader(h.file.number, h.file.observeGrowth)
+}
+
+// RegisterSealedReaders is RegisterReader for the handles of v, which were opened under a seal that has ended.
+func (v *View) RegisterSealedReaders(ctx context.Context) {
+	isChanged := false
+	v.file.mu.Lock()
+	for _, h := range v.handles {
+		if h.isReader && !h.observesSize {
+			h.registerReaderLocked(true)
+			isChanged = true
+		}
+	}
+	v.file.mu.Unlock()
+	if isChanged {
+		v.invalidateAttributes()
+		v.file.beginObservation(ctx)
+	}
+}
+
+func (f *File) beginObservation(ctx context.Context) {
+	meta := f.table.client.Meta
 	if meta.NeedsReaderLease(f.number, 0) {
 		f.acquireReaderLease(ctx)
 	} else if state, isLeased := meta.GetLeasedState(f.number); isLeased {
