@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // reloadedDatabaseSetup keeps the first process running, and defines the users of a Berkeley DB environment.
@@ -56,6 +58,19 @@ func TestReaderAcrossAReloadSplitsNoDatabase(t *testing.T) {
 	runJobAcrossReload(t, f, reloadedDatabaseSetup+`
 reader = open("environment/data.db", O_RDONLY | O_CREAT)`, func() { reloadMount(t, f) },
 		reloadStep{`shares_writes()`, "True"})
+}
+
+func TestPathDescriptorAcrossAReloadSplitsNoDatabase(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	job := startOpeningJob(t, f, reloadedDatabaseSetup+`
+close(open("`+f.b+`/environment/data.db", O_RDONLY | O_CREAT))
+reference = open("environment/data.db", O_PATH)`, "shares_writes()", "_exit(0)")
+	reloadMount(t, f)
+	result := runJobStep(job)
+	job.resumeProgram()
+	require.Contains(t, []string{"True", "False"}, result)
+	knownbug.ExpectFailure(t, "pipelines-8", result == "False", "the writers of a database share no bytes")
 }
 
 func TestMappedFileStaysInItsProcessAfterASecondReload(t *testing.T) {
