@@ -69,8 +69,8 @@ type LocatedSeries struct {
 	IsDeleted   bool
 }
 
-// locateSeries needs a tree whose root is that of the file system.
-func (s *Store) locateSeries(
+// LocateSeries needs a tree whose root is that of the file system.
+func (s *Store) LocateSeries(
 	ctx context.Context, tree *treeclient.Client, series *snapshotpb.Series,
 ) (located LocatedSeries, err error) {
 	located, tree = LocatedSeries{Series: series, PresentPath: string(series.Path)}, tree.AsRoot()
@@ -109,7 +109,7 @@ func LocateAllSeries(ctx context.Context, tree *treeclient.Client) ([]LocatedSer
 	lookups.SetLimit(pathLookupParallelism)
 	for index, series := range all {
 		lookups.Go(func() (err error) {
-			located[index], err = store.locateSeries(ctx, tree, series)
+			located[index], err = store.LocateSeries(ctx, tree, series)
 			return err
 		})
 	}

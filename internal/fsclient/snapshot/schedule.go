@@ -45,7 +45,7 @@ func (s *Store) RunSchedules(ctx context.Context, tree *treeclient.Client) (resu
 		if !isDue {
 			continue
 		}
-		switch located, err := s.locateSeries(ctx, tree, series); {
+		switch located, err := s.LocateSeries(ctx, tree, series); {
 		case err != nil:
 			failures = append(failures, err)
 		case located.IsDeleted:

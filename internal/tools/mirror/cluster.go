@@ -24,6 +24,17 @@ func NewPush(ctx context.Context, cluster *client.Client, directory string) (Pus
 		ClusterID: core.Control.GetMap().Record().GetClusterId(), Path: path.Join("/", directory),
 		Store: store, Blocks: snapshottree.ClusterReader{Blocks: core.Blocks},
 	}
+	push.findSeriesPath = func(ctx context.Context, directory uint64) (string, error) {
+		series, err := store.ReadSeries(ctx, directory)
+		if err != nil {
+			return "", err
+		}
+		located, err := store.LocateSeries(ctx, clientcore.GetTree(cluster), series)
+		if located.IsDeleted {
+			return push.Path, err // series.Path may be older than the path at the target.
+		}
+		return located.PresentPath, err
+	}
 	// The shard accepts the record of a push only from an administrator.
 	present, deleted, err := store.FindSeries(ctx, clientcore.GetTree(cluster).AsRoot(), directory)
 	if err != nil {
@@ -32,7 +43,7 @@ func NewPush(ctx context.Context, cluster *client.Client, directory string) (Pus
 	noSnapshotErr := fmt.Errorf("%s has no snapshot; run 'vulcan snapshot create' or 'vulcan snapshot schedule' "+
 		"first. The snapshots and the schedule of a renamed directory move with it", push.Path)
 	if push.Series = deleted; present != nil {
-		push.Series = slices.Insert(deleted, 0, present)
+		push.Series, push.presentDirectory = slices.Insert(deleted, 0, present), present.Directory
 		if len(present.Snapshots) == 0 {
 			push.directoryErr = noSnapshotErr
 		}

@@ -38,7 +38,7 @@ type Push struct {
 	Blocks snapshottree.Reader
 	// RetainedCount, unless it is 0, limits the target to that many of the newest snapshots of Series.
 	RetainedCount int
-	// AdoptedCluster is "", AnyCluster, or the ID of a lost cluster whose snapshots of Path become those of Series[0].
+	// AdoptedCluster is "", AnyCluster, or the ID of a lost cluster whose snapshots of Path become this one's.
 	AdoptedCluster string
 	// IsRepair reads every block of the snapshots at the target, and replaces the damaged and missing ones.
 	IsRepair bool
@@ -49,6 +49,10 @@ type Push struct {
 
 	// directoryErr is set if the directory at Path has no snapshot, although a deleted one has.
 	directoryErr error
+	// presentDirectory is the inode at Path, or 0.
+	presentDirectory uint64
+	// findSeriesPath returns the present path of a directory, or Path if it is deleted.
+	findSeriesPath func(ctx context.Context, directory uint64) (string, error)
 }
 
 // PushResult counts what a push sent and deleted.
@@ -80,16 +84,21 @@ func PushSnapshots(ctx context.Context, push Push) (result PushResult, err error
 		if err != nil {
 			return err
 		}
+		var sent []Root
 		for _, root := range p.listSelectedSnapshots(roots) {
 			isSent, err := p.pushSnapshot(ctx, root, roots)
 			if err != nil {
 				return fmt.Errorf("push snapshot %q of %s: %w", root.Snapshot.Name, p.Path, err)
 			}
 			if isSent {
-				result.Snapshots = append(result.Snapshots, root.Snapshot.Name)
+				result.Snapshots, sent = append(result.Snapshots, root.Snapshot.Name), append(sent, root)
 			}
 		}
-		return p.directoryErr
+		roots = append(roots, sent...)
+		if slices.SortFunc(roots, compareRoots); len(p.listSeriesRoots(roots, p.presentDirectory)) > 0 {
+			err = p.supersedeRoots(ctx, roots)
+		}
+		return cmp.Or(err, p.directoryErr)
 	})
 	if err == nil && p.RetainedCount > 0 {
 		if result.Deleted, err = p.deleteExpiredRoots(ctx); err != nil {
@@ -102,23 +111,30 @@ func PushSnapshots(ctx context.Context, push Push) (result PushResult, err error
 
 // listSelectedSnapshots returns the snapshots that the target should have, given those that it has, newest first.
 func (p *pusher) listSelectedSnapshots(recorded []Root) (roots []Root) {
-	var ids []string
 	for _, series := range p.Series {
+		path, isSuperseded, minID := p.Path, false, ""
+		if known := p.listSeriesRoots(recorded, series.Directory); len(known) > 0 {
+			if path, isSuperseded = string(known[0].Path), known[0].IsSuperseded; path != p.Path {
+				minID = known[0].ID // The pushes of that path have expired the older ones.
+			}
+		}
 		for _, snapshot := range series.Snapshots {
-			roots = append(roots, Root{ID: makeRootID(series.Directory, snapshot), MirrorRoot: &snapshotpb.MirrorRoot{
-				ClusterId: p.ClusterID, Series: series.Directory, Path: []byte(p.Path), Snapshot: snapshot,
-			}})
+			if id := makeRootID(series.Directory, snapshot); id >= minID {
+				roots = append(roots, Root{ID: id, MirrorRoot: &snapshotpb.MirrorRoot{
+					ClusterId: p.ClusterID, Series: series.Directory, Path: []byte(path), Snapshot: snapshot,
+					IsSuperseded: isSuperseded,
+				}})
+			}
 		}
 	}
-	slices.SortFunc(roots, func(a, b Root) int { return cmp.Compare(b.ID, a.ID) })
-	for _, root := range slices.Concat(roots, p.listOwnRoots(recorded)) {
-		ids = append(ids, root.ID)
-	}
-	slices.Sort(ids)
-	if ids = slices.Compact(ids); p.RetainedCount == 0 || len(ids) <= p.RetainedCount {
-		return roots
-	}
-	return slices.DeleteFunc(roots, func(root Root) bool { return root.ID < ids[len(ids)-p.RetainedCount] })
+	own := p.listOwnRoots(slices.Concat(roots, recorded))
+	slices.SortFunc(own, compareRoots)
+	expired := p.listExpiredRoots(slices.CompactFunc(own, func(a, b Root) bool { return a.ID == b.ID }))
+	slices.SortFunc(roots, func(a, b Root) int { return compareRoots(b, a) })
+	return slices.DeleteFunc(roots, func(root Root) bool {
+		_, isExpired := slices.BinarySearchFunc(expired, root, compareRoots)
+		return isExpired
+	})
 }
 
 // pushSnapshot skips a snapshot that is among recorded, or that is deleted meanwhile.

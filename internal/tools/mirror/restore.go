@@ -23,12 +23,16 @@ import (
 const minResumedBlockBytes = 1 << 20
 
 // FindNewestRoot returns the newest selected snapshot. It never substitutes an older one for an unreadable record.
+// It returns a superseded one only if selector matches no other.
 func FindNewestRoot(ctx context.Context, target Target, selector Selector) (Root, error) {
 	roots, err := ListRoots(ctx, target)
 	if err == nil {
 		roots, err = selector.selectRoots(roots)
 	}
 	if err == nil {
+		if slices.ContainsFunc(roots, func(root Root) bool { return root.Err == nil && !root.IsSuperseded }) {
+			roots = slices.DeleteFunc(roots, Root.GetIsSuperseded)
+		}
 		err = checkSingleSource(roots)
 	}
 	if err != nil {

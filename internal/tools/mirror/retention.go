@@ -11,65 +11,41 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
-// AnyCluster is the value of Push.AdoptedCluster for the only other cluster that has pushed Push.Path.
-const AnyCluster = "any"
-
-// listOwnRoots returns those of roots that belong to p.Series. A path does not identify them: another cluster, or a
-// directory that was renamed since, can have pushed the same one.
-func (p *pusher) listOwnRoots(roots []Root) []Root {
-	return slices.DeleteFunc(slices.Clone(roots), func(root Root) bool {
-		return root.Err != nil || root.ClusterId != p.ClusterID || !slices.ContainsFunc(p.Series,
-			func(series *snapshotpb.Series) bool { return series.Directory == root.Series })
-	})
-}
-
-// updateOwnership records the present path in the roots of a renamed directory, and this cluster in the adopted
-// ones. It changes both the target and roots.
-func (p *pusher) updateOwnership(ctx context.Context, roots []Root) (adoptedCount int, _ error) {
-	adopted := slices.DeleteFunc(slices.Clone(roots), func(root Root) bool {
-		return root.Err != nil || root.ClusterId == p.ClusterID || string(root.Path) != p.Path ||
-			p.AdoptedCluster != AnyCluster && p.AdoptedCluster != root.ClusterId
-	})
-	if newestRoots := listNewestRoots(adopted); len(newestRoots) > 1 {
-		return 0, fmt.Errorf("%d other clusters have pushed %s; name the lost one with --adopt=CLUSTER. The newest "+
-			"snapshots are:%s", len(newestRoots), p.Path, formatRoots(newestRoots))
+// listExpiredRoots returns those of own, which is sorted by ID, that precede the p.RetainedCount newest. It omits
+// the newest of the directory at p.Path, which a deleted directory's snapshots do not replace.
+func (p *pusher) listExpiredRoots(own []Root) []Root {
+	if p.RetainedCount == 0 || len(own) <= p.RetainedCount {
+		return nil
 	}
-	for _, root := range adopted {
-		root.ClusterId, root.Series = p.ClusterID, p.Series[0].Directory
-		if err := putRoot(ctx, p.Target, root); err != nil {
-			return 0, err
+	var newestID string
+	for _, root := range own {
+		if root.Series == p.presentDirectory {
+			newestID = root.ID
 		}
 	}
-	for _, root := range p.listOwnRoots(roots) {
-		if string(root.Path) != p.Path {
-			root.Path = []byte(p.Path)
-			if err := putRoot(ctx, p.Target, root); err != nil {
-				return 0, err
-			}
-		}
-	}
-	return len(adopted), nil
+	older := slices.Clone(own[:len(own)-p.RetainedCount])
+	return slices.DeleteFunc(older, func(root Root) bool { return root.ID == newestID })
 }
 
 // deleteExpiredRoots keeps the p.RetainedCount newest snapshots of p.Series.
 func (p *pusher) deleteExpiredRoots(ctx context.Context) (result DeleteResult, _ error) {
 	roots, err := ListRoots(ctx, p.Target)
-	if err != nil || len(p.listOwnRoots(roots)) <= p.RetainedCount {
+	if err != nil || len(p.listExpiredRoots(p.listOwnRoots(roots))) == 0 {
 		return result, err
 	}
 	err = runLocked(ctx, p.Target, exclusiveLockPrefix, func(locked Target) error {
 		roots, err := ListRoots(ctx, locked)
 		own := p.listOwnRoots(roots)
-		expiredCount := len(own) - p.RetainedCount
-		if err != nil || expiredCount <= 0 {
+		expired := p.listExpiredRoots(own)
+		if err != nil || len(expired) == 0 {
 			return err
 		}
-		successor := own[expiredCount]
-		if err := p.repairSuccessor(ctx, own[:expiredCount], successor); err != nil {
+		successor := own[len(own)-p.RetainedCount]
+		if err := p.repairSuccessor(ctx, expired, successor); err != nil {
 			return fmt.Errorf("snapshot %q (%s) is not known to be as intact as the older ones; run 'vulcan mirror "+
 				"verify', and delete the damaged snapshots: %w", successor.Snapshot.Name, successor.ID, err)
 		}
-		result, err = deleteRoots(ctx, locked, roots, own[:expiredCount])
+		result, err = deleteRoots(ctx, locked, roots, expired)
 		return err
 	})
 	return result, err

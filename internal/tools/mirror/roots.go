@@ -56,7 +56,7 @@ type Target interface {
 type Root struct {
 	// ID is the name of its record. IDs sort by the time of the snapshot.
 	ID string
-	// MirrorRoot is nil if Err is set. Its path is that of the newest root of its series.
+	// MirrorRoot is nil if Err is set. Its Path and IsSuperseded are those of the newest root of its series.
 	*snapshotpb.MirrorRoot
 	// Err is the reason for which the record cannot be read.
 	Err error
@@ -67,6 +67,8 @@ type Root struct {
 func makeRootID(series uint64, snapshot *snapshotpb.Snapshot) string {
 	return fmt.Sprintf("%s%016x-%x", rootPrefix, snapshot.TimeNs, series)
 }
+
+func compareRoots(a, b Root) int { return cmp.Compare(a.ID, b.ID) }
 
 // GetTime returns the instant of the snapshot.
 func (r Root) GetTime() time.Time { return time.Unix(0, r.GetSnapshot().GetTimeNs()) }
@@ -103,14 +105,12 @@ func ListRoots(ctx context.Context, target Target) ([]Root, error) {
 		return nil, err
 	}
 	roots = slices.DeleteFunc(roots, func(root Root) bool { return errors.Is(root.Err, fs.ErrNotExist) })
-	newestPaths := make(map[string][]byte)
+	newestRecords := make(map[string]*snapshotpb.MirrorRoot)
 	for _, root := range slices.Backward(roots) {
 		if root.Err == nil {
 			series := fmt.Sprint(root.ClusterId, "/", root.Series)
-			if newestPaths[series] == nil {
-				newestPaths[series] = root.Path
-			}
-			root.Path = newestPaths[series]
+			newest := cmp.Or(newestRecords[series], root.MirrorRoot)
+			newestRecords[series], root.Path, root.IsSuperseded = newest, newest.Path, newest.IsSuperseded
 		}
 	}
 	return roots, nil
@@ -168,11 +168,12 @@ func (s Selector) selectRoots(roots []Root) ([]Root, error) {
 	return nil, errors.Join(errors.New(description), readErr)
 }
 
-// listNewestRoots returns the newest of roots for each path of each cluster.
+// listNewestRoots returns the newest of roots for each path of each cluster, and for each superseded series.
 func listNewestRoots(roots []Root) (newestRoots []Root) {
 	for _, root := range slices.Backward(roots) {
 		if root.Err == nil && !slices.ContainsFunc(newestRoots, func(other Root) bool {
-			return other.ClusterId == root.ClusterId && bytes.Equal(other.Path, root.Path)
+			return other.ClusterId == root.ClusterId && bytes.Equal(other.Path, root.Path) &&
+				(other.Series == root.Series || !other.IsSuperseded && !root.IsSuperseded)
 		}) {
 			newestRoots = append(newestRoots, root)
 		}

@@ -389,11 +389,13 @@ func (x *Mirror) GetKeyFile() string {
 
 // MirrorRoot is the record of one snapshot at a target.
 type MirrorRoot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Series        uint64                 `protobuf:"varint,2,opt,name=series,proto3" json:"series,omitempty"`
-	Path          []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Snapshot      *Snapshot              `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Series    uint64                 `protobuf:"varint,2,opt,name=series,proto3" json:"series,omitempty"`
+	Path      []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Snapshot  *Snapshot              `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// A push has found another directory at the path under which this series was pushed.
+	IsSuperseded  bool `protobuf:"varint,5,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +456,13 @@ func (x *MirrorRoot) GetSnapshot() *Snapshot {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *MirrorRoot) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
 }
 
 // Update is a call and a log entry. It fails with Conflict unless the series has expected_revision.
@@ -968,14 +977,15 @@ const file_snapshotpb_series_proto_rawDesc = "" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12$\n" +
 	"\x0epushed_time_ns\x18\x02 \x01(\x10R\fpushedTimeNs\x12'\n" +
 	"\x0factive_snapshot\x18\x03 \x01(\tR\x0eactiveSnapshot\x12\x19\n" +
-	"\bkey_file\x18\x04 \x01(\tR\akeyFile\"\x8e\x01\n" +
+	"\bkey_file\x18\x04 \x01(\tR\akeyFile\"\xb3\x01\n" +
 	"\n" +
 	"MirrorRoot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06series\x18\x02 \x01(\x04R\x06series\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x125\n" +
-	"\bsnapshot\x18\x04 \x01(\v2\x19.vulcan.snapshot.SnapshotR\bsnapshot\"\x9e\x04\n" +
+	"\bsnapshot\x18\x04 \x01(\v2\x19.vulcan.snapshot.SnapshotR\bsnapshot\x12#\n" +
+	"\ris_superseded\x18\x05 \x01(\bR\fisSuperseded\"\x9e\x04\n" +
 	"\x06Update\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12+\n" +
 	"\x11expected_revision\x18\x02 \x01(\x06R\x10expectedRevision\x12\x0e\n" +

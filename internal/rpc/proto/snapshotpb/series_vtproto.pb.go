@@ -141,6 +141,7 @@ func (m *MirrorRoot) CloneVT() *MirrorRoot {
 	r.ClusterId = m.ClusterId
 	r.Series = m.Series
 	r.Snapshot = m.Snapshot.CloneVT()
+	r.IsSuperseded = m.IsSuperseded
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -543,6 +544,9 @@ func (this *MirrorRoot) EqualVT(that *MirrorRoot) bool {
 		return false
 	}
 	if !this.Snapshot.EqualVT(that.Snapshot) {
+		return false
+	}
+	if this.IsSuperseded != that.IsSuperseded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1231,6 +1235,16 @@ func (m *MirrorRoot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSuperseded {
+		i--
+		if m.IsSuperseded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Snapshot != nil {
 		size, err := m.Snapshot.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1847,6 +1861,9 @@ func (m *MirrorRoot) SizeVT() (n int) {
 	if m.Snapshot != nil {
 		l = m.Snapshot.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsSuperseded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3069,6 +3086,26 @@ func (m *MirrorRoot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuperseded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuperseded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

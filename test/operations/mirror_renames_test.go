@@ -1,0 +1,93 @@
+package operations
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/mirror"
+)
+
+// requireRestoredDigest restores the snapshot that arguments select.
+func (f mirrorFixture) requireRestoredDigest(expectedDigest string, arguments ...string) {
+	f.t.Helper()
+	f.requireMirror(append([]string{"restore", "TARGET", "/copy"}, arguments...)...)
+	require.Equal(f.t, expectedDigest, f.computeDigest("/copy"))
+	require.NoError(f.t, f.files.RemoveAll(f.t.Context(), "/copy"))
+}
+
+func TestMirrorKeepsArchiveAfterDeletionOfItsDirectory(t *testing.T) {
+	for name, recordRename := range map[string]func(f mirrorFixture){
+		"push of the new path": func(f mirrorFixture) { f.requireMirror("push", "/archive", "TARGET") },
+		"push of the old path": func(f mirrorFixture) { f.pushNewFile("sunday", "--keep", "1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startMirrorFixture(t)
+			archivedDigest := f.pushNewFile("final")
+			require.NoError(t, f.files.Rename(t.Context(), "/data", "/archive"))
+			recordRename(f)
+			require.NoError(t, f.files.RemoveAll(t.Context(), "/archive"))
+			f.pushNewFile("monday", "--keep", "1")
+			f.RequireCommand("snapshot", "delete", "/data", "final")
+			f.requireRestoredDigest(archivedDigest, "--path", "/archive")
+
+			require.NoError(t, f.files.Mkdir(t.Context(), "/archive", 0o755))
+			f.createSnapshot("/archive", "unrelated")
+			f.requireMirror("push", "/archive", "TARGET", "--keep", "1")
+			f.pushNewFile("tuesday", "--keep", "1")
+			require.Equal(t, []string{"final", "unrelated", "tuesday"}, f.listMirroredNames())
+		})
+	}
+}
+
+func TestMirrorAdoptsOnlyTheRestoredDirectory(t *testing.T) {
+	lost, cluster := startMirrorFixture(t), testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: 3})
+	f := mirrorFixture{fixture{cluster, t}, cluster.Connect(t), lost.options}
+	for _, name := range []string{"unmarked", "marked"} {
+		lost.pushNewFile(name)
+		require.NoError(t, lost.files.Rename(t.Context(), "/data", "/"+name))
+	}
+	lost.pushNewFile("monday")
+
+	// Release 0.6.0 leaves the roots of a renamed directory unchanged.
+	opened := f.openTarget()
+	root, err := mirror.FindNewestRoot(t.Context(), opened, mirror.Selector{Name: "unmarked"})
+	require.NoError(t, err)
+	root.Path, root.IsSuperseded = []byte("/data"), false
+	encoded, err := root.MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, opened.PutRecord(t.Context(), root.ID, encoded))
+
+	f.requireMirror("restore", "TARGET", "/data")
+	for _, name := range []string{"tuesday", "wednesday"} {
+		digest := f.pushNewFile(name, "--keep", "1", "--adopt")
+		require.Equal(t, []string{"unmarked", "marked", name}, f.listMirroredNames())
+		f.requireRestoredDigest(digest, "--path", "/data")
+	}
+}
+
+func TestMirrorRestoresPresentDirectoryWithOlderSnapshot(t *testing.T) {
+	for name, isDeleted := range map[string]bool{"renamed": false, "deleted": true} {
+		t.Run(name, func(t *testing.T) {
+			f, ctx := startMirrorFixture(t), t.Context()
+			writeFiles(t, f.files, "/staged", 1)
+			expectedDigest := f.createSnapshot("/staged", "staged")
+			formerDigest := f.pushNewFile("former")
+			require.NoError(t, f.files.Rename(ctx, "/data", "/former"))
+			if isDeleted {
+				require.NoError(t, f.files.RemoveAll(ctx, "/former"))
+			}
+			require.NoError(t, f.files.Rename(ctx, "/staged", "/data"))
+			f.requireMirror("push", "/data", "TARGET", "--keep", "1")
+			f.requireRestoredDigest(expectedDigest, "--path", "/data")
+			f.requireRestoredDigest(formerDigest, "--snapshot", "former")
+			if !isDeleted {
+				require.NoError(t, f.files.Rename(ctx, "/data", "/staged"))
+				require.NoError(t, f.files.Rename(ctx, "/former", "/data"))
+				f.requireMirror("push", "/data", "TARGET", "--keep", "1")
+				f.requireRestoredDigest(formerDigest)
+			}
+		})
+	}
+}
