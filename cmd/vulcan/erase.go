@@ -71,7 +71,7 @@ func (o *eraseOptions) openErasure(
 		}
 	}
 	if o.resumedPath == "" {
-		job, err := erasure.Start(ctx, clientcore.Get(cluster), paths, o.Options)
+		job, err := erasure.Start(ctx, clientcore.GetTree(cluster), paths, o.Options)
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +82,7 @@ func (o *eraseOptions) openErasure(
 		return nil, err
 	}
 	o.receiptPath = o.resumedPath
-	return erasure.Resume(ctx, clientcore.Get(cluster), receipt, o.Options)
+	return erasure.Resume(ctx, clientcore.GetTree(cluster), receipt, o.Options)
 }
 
 func (o *eraseOptions) runErasure(
@@ -101,10 +101,17 @@ func (o *eraseOptions) runErasure(
 	receipt := job.Receipt
 	if o.isDryRun || len(receipt.Holders) > 0 {
 		err := global.printResult(receipt, func(output io.Writer) { writeErasurePlan(output, receipt) })
-		if err != nil || o.isDryRun {
+		if err != nil || len(receipt.Holders) == 0 {
 			return err
 		}
-		return o.describeRefusal(job)
+		if o.resumedPath == "" {
+			err = o.writePending(job)
+		}
+		if o.isDryRun {
+			return err
+		}
+		return errors.Join(fmt.Errorf("nothing was erased, because of %s",
+			english.Plural(len(receipt.Holders), "other holder", "")), err)
 	}
 	if !o.isConfirmed {
 		writeErasurePlan(os.Stderr, receipt)
@@ -135,17 +142,15 @@ func (o *eraseOptions) runErasure(
 	return exitError{err, exitUnhealthy}
 }
 
-// describeRefusal also stores the blocks that a new erasure has found, for its repetition.
-func (o *eraseOptions) describeRefusal(job *erasure.Erasure) error {
-	refusal := "nothing was erased, because of " + english.Plural(len(job.Receipt.Holders), "other holder", "")
-	if o.resumedPath != "" {
-		return errors.New(refusal)
-	}
+// writePending stores the blocks that job has found, because the removal of its holders can lose their only record.
+func (o *eraseOptions) writePending(job *erasure.Erasure) error {
 	pendingPath, err := job.WritePending(filepath.Dir(o.receiptPath))
 	if err != nil {
-		return fmt.Errorf("%s; %w", refusal, err)
+		return fmt.Errorf("remove no holder yet, and give --receipt a file in a writable directory: %w", err)
 	}
-	return fmt.Errorf("%s; keep %s, which the repeated command reads", refusal, pendingPath)
+	fmt.Fprintf(os.Stderr, "Keep %s, and give the next erasure of these paths a receipt in the same directory.\n",
+		pendingPath)
+	return nil
 }
 
 func writeErasurePlan(output io.Writer, receipt *erasure.Receipt) {

@@ -2,12 +2,15 @@ package operations
 
 import (
 	"io/fs"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 func startErasureFixture(t *testing.T) *erasureFixture {
@@ -58,6 +61,15 @@ func TestEraseAttestsNoPathThatMatchedNothing(t *testing.T) {
 }
 
 func TestRepeatedEraseKnowsTheBlocksOfRemovedHolders(t *testing.T) {
+	checkRemovedHolders(t, 1)
+}
+
+func TestEraseKnowsTheBlocksOfHoldersThatDryRunListed(t *testing.T) {
+	checkRemovedHolders(t, 0, "--dry-run")
+}
+
+// checkRemovedHolders runs erase with flags before it removes each holder.
+func checkRemovedHolders(t *testing.T, expectedExitCode int, flags ...string) {
 	f, ctx := startErasureFixture(t), t.Context()
 	f.writeRevision(f.erasedPath, 10_000)
 	f.RequireCommand("clone", f.erasedPath, "/copy")
@@ -65,9 +77,10 @@ func TestRepeatedEraseKnowsTheBlocksOfRemovedHolders(t *testing.T) {
 	require.NoError(t, f.files.Remove(ctx, f.erasedPath))
 	f.collectGarbage("--retention", "0s")
 	f.collectGarbage("--retention", "0s")
-	require.Empty(t, f.runErase(1, f.erasedPath, "--receipt", f.receiptPath).Files)
+	arguments := append([]string{f.erasedPath, "--receipt", f.receiptPath}, flags...)
+	require.Empty(t, f.runErase(expectedExitCode, arguments...).Files)
 	f.RequireCommand("snapshot", "delete", "/runs", "monday")
-	require.Len(t, f.runErase(1, f.erasedPath, "--receipt", f.receiptPath).Holders, 1)
+	require.Len(t, f.runErase(expectedExitCode, arguments...).Holders, 1)
 	require.NoError(t, f.files.Remove(ctx, "/copy"))
 
 	require.True(t, f.runErase(0, f.erasedPath, "--receipt", f.receiptPath).IsComplete)
@@ -77,4 +90,62 @@ func TestRepeatedEraseKnowsTheBlocksOfRemovedHolders(t *testing.T) {
 	remaining, err := filepath.Glob(filepath.Dir(f.receiptPath) + "/*")
 	require.NoError(t, err)
 	require.Equal(t, []string{f.receiptPath}, remaining)
+}
+
+func TestEraseCoversRevisionsFromBeforeDirectoryRename(t *testing.T) {
+	f, ctx := startErasureFixture(t), t.Context()
+	require.NoError(t, f.files.Mkdir(ctx, "/partial", 0o755))
+	for _, path := range []string{"/partial/replaced", "/partial/temporary", "/partial/deleted", "/partial/moved"} {
+		f.writeRevision(path, 1000)
+	}
+	require.NoError(t, f.files.Rename(ctx, "/partial/temporary", "/partial/replaced"))
+	require.NoError(t, f.files.Rename(ctx, "/partial/moved", "/elsewhere"))
+	require.NoError(t, f.files.Remove(ctx, "/partial/deleted"))
+	require.NoError(t, f.files.Remove(ctx, "/elsewhere"))
+	require.NoError(t, f.files.Rename(ctx, "/partial", "/run41"))
+
+	f.erasedPath = "/run41/moved"
+	require.Equal(t, []string{"moved file /elsewhere"}, f.listHolders())
+	paths := []string{"/run41/replaced", "/run41/deleted", "/run41/moved", "/elsewhere"}
+	require.Len(t, f.runErase(0, append(paths, "--receipt", f.receiptPath)...).Files, 4)
+	for _, path := range paths {
+		_, err := f.files.History(ctx, path)
+		require.ErrorIs(t, err, fs.ErrNotExist, path)
+	}
+	require.Empty(t, f.findCanaries())
+}
+
+func TestEraseActionsDeleteOnlyTheHolders(t *testing.T) {
+	f, ctx := startErasureFixture(t), t.Context()
+	f.writeRevision("/runs/sample", 1000)
+	f.createSnapshot("/runs", "delivered")
+	require.NoError(t, f.files.Rename(ctx, "/runs", "/last year's runs"))
+	require.NoError(t, f.files.Mkdir(ctx, "/runs", 0o755))
+	f.createSnapshot("/runs", "delivered")
+
+	f.erasedPath = "/last year's runs/sample"
+	holders := f.runErase(1, f.erasedPath, "--receipt", f.receiptPath).Holders
+	require.Len(t, holders, 1)
+	command := strings.TrimSuffix(strings.TrimPrefix(holders[0].Action, `run "vulcan `), `"`)
+	arguments, err := exec.CommandContext(ctx, "sh", "-c", `printf '%s\n' `+command).Output()
+	require.NoError(t, err)
+	f.RequireCommand(strings.Split(strings.TrimSpace(string(arguments)), "\n")...)
+	require.Empty(t, f.listHolders())
+	require.Contains(t, f.RequireCommand("snapshot", "list", "/runs"), "delivered")
+}
+
+func TestResumedEraseIgnoresSnapshotOfLaterFile(t *testing.T) {
+	base := startFixture(t, 4)
+	f := newErasureFixture(mirrorFixture{fixture: base, files: base.Connect(t)})
+	f.writeRevision("/runs/sample", 1000)
+	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)[:1]))
+	f.runErase(exitUnhealthy, "/runs/sample", "--receipt", f.receiptPath)
+	f.StartStoppedNodes()
+	f.RequireCommand("status", "--wait", "1m")
+	require.NoError(t, f.files.WriteFile(t.Context(), "/runs/sample", []byte("later"), 0o644))
+	f.createSnapshot("/runs", "tuesday")
+
+	require.True(t, f.runErase(0, "--resume", f.receiptPath).IsComplete)
+	require.Equal(t, "later", f.RequireCommand("cat", "/runs/sample"))
+	require.Empty(t, f.findCanaries())
 }

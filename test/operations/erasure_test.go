@@ -91,7 +91,7 @@ func (f *erasureFixture) runErase(expectedExitCode int, arguments ...string) era
 }
 
 func (f *erasureFixture) listHolders() (holders []string) {
-	for _, holder := range f.runErase(0, f.erasedPath, "--dry-run").Holders {
+	for _, holder := range f.runErase(0, f.erasedPath, "--dry-run", "--receipt", f.receiptPath+".unused").Holders {
 		holders = append(holders, holder.Kind+" "+holder.Name)
 	}
 	return holders

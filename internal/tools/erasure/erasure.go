@@ -26,6 +26,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -48,12 +49,16 @@ type Erasure struct {
 	Receipt *Receipt
 
 	core    *fsclient.Client
+	tree    *treeclient.Client
 	options Options
 	// clusterMap is from the start of the job.
 	clusterMap *placement.Map
 	hashes     map[block.Hash]bool
 	// suffixes has, for each present or former directory on a path, the rest of that path.
 	suffixes map[uint64][]pathSuffix
+	// movedInodes has the files that history lists under one of the paths, which is the value, although they moved
+	// away before a directory on it got its name. They may be unrelated, so they are holders.
+	movedInodes map[uint64]string
 	// directoryPaths is the cache of findDirectoryPath.
 	directoryPaths map[uint64]string
 	// names has the present and former names of the files, as of the last ListHolders.
@@ -63,7 +68,8 @@ type Erasure struct {
 }
 
 // Start finds the files that have, or had, one of paths. It changes nothing.
-func Start(ctx context.Context, core *fsclient.Client, paths []string, options Options) (*Erasure, error) {
+func Start(ctx context.Context, tree *treeclient.Client, paths []string, options Options) (*Erasure, error) {
+	core := tree.Core
 	receipt := &Receipt{Format: receiptFormat, ClusterID: core.Control.GetMap().Record().ClusterId, Files: []File{}}
 	for _, given := range paths {
 		cleaned := path.Join("/", given)
@@ -71,23 +77,23 @@ func Start(ctx context.Context, core *fsclient.Client, paths []string, options O
 	}
 	receipt.StartTime = time.Unix(0, core.Clock.Now()).UTC()
 	receipt.NamedSince, receipt.UnmatchedPaths = receipt.StartTime, slices.Clone(receipt.RawPaths)
-	return newErasure(ctx, core, receipt, options, true)
+	return newErasure(ctx, tree, receipt, options, true)
 }
 
 // Resume continues the erasure of receipt. It leaves a file that has since got one of the paths.
-func Resume(ctx context.Context, core *fsclient.Client, receipt *Receipt, options Options) (*Erasure, error) {
-	if clusterID := core.Control.GetMap().Record().ClusterId; clusterID != receipt.ClusterID {
+func Resume(ctx context.Context, tree *treeclient.Client, receipt *Receipt, options Options) (*Erasure, error) {
+	if clusterID := tree.Core.Control.GetMap().Record().ClusterId; clusterID != receipt.ClusterID {
 		return nil, fmt.Errorf("the receipt is for cluster %s, and this is cluster %s", receipt.ClusterID, clusterID)
 	}
-	return newErasure(ctx, core, receipt, options, false)
+	return newErasure(ctx, tree, receipt, options, false)
 }
 
 func newErasure(
-	ctx context.Context, core *fsclient.Client, receipt *Receipt, options Options, addsFiles bool,
+	ctx context.Context, tree *treeclient.Client, receipt *Receipt, options Options, addsFiles bool,
 ) (_ *Erasure, err error) {
 	e := &Erasure{
-		Receipt: receipt, core: core, options: options, clusterMap: core.Control.GetMap(),
-		suffixes: make(map[uint64][]pathSuffix),
+		Receipt: receipt, core: tree.Core, tree: tree, options: options, clusterMap: tree.Core.Control.GetMap(),
+		suffixes: make(map[uint64][]pathSuffix), movedInodes: make(map[uint64]string),
 	}
 	if e.hashes, err = receipt.decodeHashes(); err != nil {
 		return nil, err

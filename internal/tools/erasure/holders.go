@@ -151,7 +151,9 @@ func (e *Erasure) searchShard(ctx context.Context, shard ids.GroupID, marks, ino
 func (e *Erasure) addFileHolders(ctx context.Context, inodes map[uint64]bool) error {
 	erased := e.listInodes()
 	addToSet(inodes, erased)
-	sorted := slices.Sorted(maps.Keys(inodes))
+	sorted := slices.AppendSeq(slices.Collect(maps.Keys(inodes)), maps.Keys(e.movedInodes))
+	slices.Sort(sorted)
+	sorted = slices.Compact(sorted)
 	found, err := e.findReferences(ctx, nil, sorted)
 	if err != nil {
 		return err
@@ -167,7 +169,15 @@ func (e *Erasure) addFileHolders(ctx context.Context, inodes map[uint64]bool) er
 		_, isErased := slices.BinarySearch(erased, inode)
 		if err == nil && !isErased {
 			formerPaths = append(formerPaths, fmt.Sprintf("(inode %d)", inode))
-			isErased, err = e.addOtherFile(ctx, inode, presentPaths, formerPaths[0])
+			if inodes[inode] {
+				isErased, err = e.addOtherFile(ctx, inode, presentPaths, formerPaths[0])
+			} else {
+				e.addHolder(Holder{
+					"moved file", slices.Concat(presentPaths, formerPaths)[0],
+					fmt.Sprintf("the history of %q lists it, from before a directory's rename", e.movedInodes[inode]),
+					"erase it too, or wait until that history expires",
+				})
+			}
 		}
 		if err != nil {
 			return err

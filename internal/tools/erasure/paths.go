@@ -23,16 +23,18 @@ type pathSearch struct {
 	erasure   *Erasure
 	path      string
 	addsFiles bool
+	// isMovedAway is set below an entry that was renamed away before an ancestor got its name.
+	isMovedAway bool
 }
 
-// period is the time during which a path led to an inode. endNs is math.MaxInt64 if it still does.
+// period is the time during which a path led to an inode. endNs is math.MaxInt64 if it still does, and precedes
+// startNs if the inode lost its name before an ancestor got its own. "vulcan history" lists such an inode too.
 type period struct{ startNs, endNs int64 }
 
 func (p period) isCurrent() bool { return p.endNs == math.MaxInt64 }
 
-func (p period) intersect(span *namespacepb.NameSpan) (_ period, isEmpty bool) {
-	common := period{max(p.startNs, span.StartNs), min(p.endNs, cmp.Or(span.EndNs, math.MaxInt64))}
-	return common, common.startNs > common.endNs
+func (p period) intersect(span *namespacepb.NameSpan) period {
+	return period{max(p.startNs, span.StartNs), min(p.endNs, cmp.Or(span.EndNs, math.MaxInt64))}
 }
 
 // pathSuffix is the rest of an erased path, which led through one directory until endNs.
@@ -47,7 +49,9 @@ func (s pathSearch) visitDirectory(ctx context.Context, directory uint64, suffix
 	if suffix == "" {
 		return syscall.EISDIR
 	}
-	e.suffixes[directory] = append(e.suffixes[directory], pathSuffix{s.path, suffix, named.endNs})
+	if !s.isMovedAway {
+		e.suffixes[directory] = append(e.suffixes[directory], pathSuffix{s.path, suffix, named.endNs})
+	}
 	name, rest, hasRest := strings.Cut(suffix, "/")
 	spans, isComplete, err := e.listSpans(ctx, directory, name)
 	if err != nil {
@@ -57,12 +61,15 @@ func (s pathSearch) visitDirectory(ctx context.Context, directory uint64, suffix
 		e.Receipt.NamedSince = time.Time{}
 	}
 	for _, span := range spans {
-		common, isEmpty := named.intersect(span)
+		common, next := named.intersect(span), s
+		if span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED && span.EndNs < named.startNs {
+			next.isMovedAway = true
+		}
 		isPresent, isDirectory := common.isCurrent(), span.Entry.IsDirectory()
 		switch {
-		case isEmpty: // The directory had another path then.
+		case span.StartNs > named.endNs: // The directory had another path then.
 		case hasRest && isDirectory:
-			err = s.visitDirectory(ctx, span.Entry.Inode, rest, common)
+			err = next.visitDirectory(ctx, span.Entry.Inode, rest, common)
 		case !s.addsFiles:
 		case isPresent && isDirectory:
 			err = fmt.Errorf("%w; give the paths of its files", syscall.EISDIR)
@@ -70,6 +77,9 @@ func (s pathSearch) visitDirectory(ctx context.Context, directory uint64, suffix
 			err = fmt.Errorf("%q is a symbolic link; give the path of the file itself", name)
 		case isPresent && hasRest:
 			err = syscall.ENOTDIR
+		case !hasRest && !isDirectory && next.isMovedAway:
+			e.movedInodes[span.Entry.Inode] = s.path
+			e.recordMatch(s.path)
 		case !hasRest && !isDirectory:
 			e.addFile(File{Inode: span.Entry.Inode, Path: s.path})
 			e.recordMatch(s.path)

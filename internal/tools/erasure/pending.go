@@ -9,12 +9,12 @@ import (
 	"strings"
 )
 
-// The removal of a holder, or the expiry of history, can remove the only record of a file's blocks. A refused erasure
-// therefore leaves a pending file, from which a later one learns them.
+// The removal of a holder, or the expiry of history, can remove the only record of a file's blocks. An erasure that
+// lists holders therefore leaves a pending file, from which a later one learns them.
 
 const pendingSuffix = ".pending.json"
 
-// WritePending stores what a refused erasure has found in directory, and returns the file's path.
+// WritePending stores what the erasure has found in directory, and returns the file's path.
 func (e *Erasure) WritePending(directory string) (string, error) {
 	path := filepath.Join(directory, e.Receipt.GetBaseName()+pendingSuffix)
 	if err := e.Receipt.writeFile(path); err != nil {

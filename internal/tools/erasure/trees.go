@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -33,7 +34,7 @@ type tree struct {
 // treeSet has all snapshots that can be read.
 type treeSet struct {
 	trees   []*tree
-	series  []*snapshotpb.Series
+	series  []snapshot.LocatedSeries
 	targets map[string]*target.Target
 	// targetErrors has the other locations.
 	targetErrors map[string]error
@@ -41,12 +42,14 @@ type treeSet struct {
 
 func (e *Erasure) listTrees(ctx context.Context) (_ *treeSet, err error) {
 	set := &treeSet{targets: make(map[string]*target.Target), targetErrors: make(map[string]error)}
-	set.series, err = snapshottree.ListAllSeries(ctx, e.core.Control)
+	set.series, err = snapshot.LocateAllSeries(ctx, e.tree)
 	for _, series := range set.series {
 		for _, listed := range series.Snapshots {
-			name := fmt.Sprintf("%s %s", series.Path, listed.Name)
+			// With the series, the action fails if another directory gets the path first.
+			action := fmt.Sprintf(`run "vulcan snapshot delete %s %s"`,
+				quoteArgument(series.PresentPath), quoteArgument(fmt.Sprint(series.Directory, "/", listed.Name)))
 			set.trees = append(set.trees, &tree{
-				holder:   Holder{Kind: "snapshot", Name: name, Action: "run \"vulcan snapshot delete " + name + "\""},
+				holder:   Holder{Kind: "snapshot", Name: series.PresentPath + " " + listed.Name, Action: action},
 				readNode: snapshot.NewStore(e.core).ReadNode, root: listed.Root,
 				series: series.Directory, path: string(series.Path), timeNs: listed.TimeNs,
 			})
@@ -58,6 +61,16 @@ func (e *Erasure) listTrees(ctx context.Context) (_ *treeSet, err error) {
 		}
 	}
 	return set, err
+}
+
+var plainArgumentPattern = regexp.MustCompile(`^[\w./-]+$`)
+
+// quoteArgument makes argument one word of a shell command.
+func quoteArgument(argument string) string {
+	if plainArgumentPattern.MatchString(argument) {
+		return argument
+	}
+	return "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
 }
 
 func (e *Erasure) addTarget(ctx context.Context, set *treeSet, record *snapshotpb.Mirror) (err error) {
@@ -106,10 +119,23 @@ func (e *Erasure) listSuffixes(directory uint64, directoryPath string, timeNs in
 	return suffixes
 }
 
-// addVersionsOfTrees adds the hashes of the files that the trees have at the erased paths.
+// addVersionsOfTrees adds the hashes of the files that the trees have at the erased paths. A tree from after the
+// removal of the names has other files there.
 func (e *Erasure) addVersionsOfTrees(ctx context.Context, set *treeSet) {
+	recordedPaths := make(map[uint64]string)
+	for _, series := range set.series {
+		recordedPaths[series.Directory] = string(series.Path)
+	}
 	for _, current := range set.trees {
-		for _, suffix := range e.listSuffixes(current.series, current.path, current.timeNs) {
+		if until := e.Receipt.NamedUntil; !until.IsZero() && current.timeNs > until.UnixNano() {
+			continue
+		}
+		suffixes := e.listSuffixes(current.series, current.path, current.timeNs)
+		// A target lists the snapshots of a renamed directory under its new path.
+		if recordedPath := recordedPaths[current.series]; recordedPath != "" && recordedPath != current.path {
+			suffixes = append(suffixes, e.listSuffixes(current.series, recordedPath, current.timeNs)...)
+		}
+		for _, suffix := range suffixes {
 			if err := e.addVersion(ctx, current, suffix); err != nil {
 				current.holder.Reason = fmt.Sprintf("it cannot be read: %v", err)
 			}
@@ -169,7 +195,7 @@ func (e *Erasure) addTreeHolders(ctx context.Context, set *treeSet, hasBlocks ma
 			return current.target == nil && current.series == series.Directory && current.holder.Reason != ""
 		}) {
 			e.addHolder(Holder{
-				"series", string(series.Path), "a running or interrupted snapshot command holds blocks of the file",
+				"series", series.PresentPath, "a running or interrupted snapshot command holds blocks of the file",
 				"wait for it, or create and delete a snapshot of the directory",
 			})
 		}
