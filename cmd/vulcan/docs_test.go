@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -85,17 +86,15 @@ func TestDocsNameEveryConfigurationKey(t *testing.T) {
 func TestDocsLinksResolve(t *testing.T) {
 	paths := []string{"README.md", "CHANGELOG.md"}
 	readme := readPage(t, "README.md")
-	for _, pattern := range []string{"docs/*.md", "docs/*/*.md", "docs/*/*/*.md"} {
-		matches, err := filepath.Glob(filepath.Join(repositoryRoot, pattern))
-		require.NoError(t, err)
-		require.NotEmpty(t, matches)
-		for _, match := range matches {
-			path := strings.TrimPrefix(match, repositoryRoot+"/")
-			isLinked := strings.Contains(readme, "("+path+")")
-			assert.True(t, isLinked, "README.md has no link to %s", path)
+	addPage := func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, ".md") {
+			assert.True(t, strings.Contains(readme, "("+path+")"), "README.md has no link to %s", path)
 			paths = append(paths, path)
 		}
+		return err
 	}
+	require.NoError(t, fs.WalkDir(os.DirFS(repositoryRoot), "docs", addPage))
+	require.Contains(t, paths, "docs/reference/formats/raft.md")
 	for _, path := range paths {
 		for _, link := range linkPattern.FindAllStringSubmatch(readPage(t, path), -1) {
 			relativePath, anchor, hasAnchor := strings.Cut(link[1], "#")

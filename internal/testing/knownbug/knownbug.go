@@ -2,7 +2,7 @@
 //
 // Such a test checks its setup and every unrelated result as usual. It accepts two
 // outcomes of the call under test, the correct one and the bug's symptom, and
-// reports here which it saw. docs/known-issues.md describes each bug.
+// reports here which it saw. README.md describes each bug.
 package knownbug
 
 import "testing"
