@@ -18,6 +18,9 @@ Found by an independent model that tested the gateway and older kernels.
 It first evicts the page, as other views do, which needs neither. Only a page in use is written, under a mutex that only opens take,
 and a failed write is repeated for 5 s. In 25 s the reproduction made 4,647 runs of `tail -n 1` and 510 appends, without an error.
 
+The first version evicted under `contentMu`. In a load with mappings, reads and seeks, the eviction then waited for a page whose READ waited
+for that mutex, which gave stalls of 5 to 20 s and `EIO`.
+
 ## Cost
 
 A mount that cannot write a mapped last page reports that after 5 s, as outside shared directories.

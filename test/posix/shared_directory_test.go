@@ -161,6 +161,8 @@ func testSharedFileGrowsBesideSeeks(t *testing.T, f fixture) {
 	for _, call := range []func() error{
 		func() error { _, err := seeker.Seek(0, io.SeekEnd); return err },
 		func() error { _, err := reader.Stat(); return err },
+		func() error { _, err := os.Stat(b); return err },
+		func() error { _, err := unix.Pread(int(reader.Fd()), make([]byte, 100), 0); return err },
 	} {
 		callers.Go(func() (err error) {
 			for err == nil && !isFinished.Load() {

@@ -77,7 +77,7 @@ type growthStep struct {
 	newest metaclient.State
 }
 
-// runGrowthStep calls run unless v is current. The caller holds contentMu or joinMu, so that no writer joins.
+// runGrowthStep calls run unless v is current.
 func (v *View) runGrowthStep(run func(growthStep) error) error {
 	step := evaluate(v.file, func() growthStep {
 		w := v.findGrowingCopyLocked().retainLocked()
@@ -93,9 +93,12 @@ func (v *View) runGrowthStep(run func(growthStep) error) error {
 	return run(step)
 }
 
-// rebaseCopy does nothing if another step has moved the copy, which may then have another last page.
+// rebaseCopy does nothing if another step or a new writer has moved the copy, which may then have another last page.
 func (s growthStep) rebaseCopy(ctx context.Context) error {
-	return s.copy.runExclusively(ctx, func() error {
+	// The kernel may have locked the last page for the caller, and that writer may wait for it.
+	lockCtx, cancel := s.view.file.deadlocks.withTimeout(ctx)
+	defer cancel()
+	return s.copy.runExclusively(lockCtx, func() error {
 		if s.copy.writer.GetStatus().Base.ID != s.base.ID {
 			return nil
 		}
@@ -110,15 +113,11 @@ func (s growthStep) rebaseCopy(ctx context.Context) error {
 }
 
 // growAfterEviction does nothing if the last page is in use. It needs neither the kernel's lock of the inode nor
-// write access to the file.
+// write access to the file. It must not hold contentMu, for which a READ of that page can wait.
 func (v *View) growAfterEviction(ctx context.Context) error {
 	if err := v.sendCopySize(ctx); err != nil { // The child cannot read a page beyond the kernel's size.
 		return err
 	}
-	if err := v.contentMu.lock(ctx); err != nil {
-		return err
-	}
-	defer v.contentMu.unlock()
 	return v.runGrowthStep(func(step growthStep) error {
 		rebase, offset := sync.OnceValue(func() error { return step.rebaseCopy(ctx) }), roundDownToPage(step.base.Size)
 		if offset == step.base.Size {
