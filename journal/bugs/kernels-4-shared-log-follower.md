@@ -25,7 +25,7 @@ for that mutex, which gave stalls of 5 to 20 s and `EIO`.
 
 A mount that cannot write a mapped last page reports that after 5 s, as outside shared directories.
 
-With a mapped last page and concurrent seeks, 5 of 14 runs of 25 s still had a call of about 1 s, without an error. The stacks suggest that a
+With a mapped last page and concurrent seeks, 7 of 14 runs of 25 s still had a call of 1 to 1.5 s, without an error. The stacks suggest that a
 seek in one view waits for the inode lock of another and the reverse, until `repairTimeout` or `inodeLockTimeout` expires.
 
 ## Test
