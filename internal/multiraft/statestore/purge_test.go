@@ -1,6 +1,7 @@
 package statestore
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -29,7 +30,7 @@ func openUncompressedStore(t *testing.T, files vfs.FS) *Store {
 }
 
 func readAllFiles(t *testing.T, store *Store) (contents string) {
-	names, err := store.listFiles(func(name string) bool { return name != "LOCK" })
+	names, err := store.options.FS.List(store.databaseDirectory)
 	require.NoError(t, err)
 	for _, name := range names {
 		if file, err := store.options.FS.Open(store.options.FS.PathJoin(store.databaseDirectory, name)); err == nil {
@@ -57,7 +58,7 @@ func TestPurgeRemovesDeletedKeys(t *testing.T) {
 		snapshot := store.db.NewSnapshot()
 		require.NoError(t, store.db.Delete(append(GetKeyPrefix(1), "directory:"+erasedName...), pebble.NoSync))
 		require.NoError(t, store.Flush())
-		require.NoError(t, store.db.Compact(t.Context(), []byte{0}, unusedKey, false))
+		require.NoError(t, store.db.Compact(t.Context(), []byte{0}, bytes.Repeat([]byte{0xff}, KeyPrefixLength), false))
 		require.Contains(t, readAllFiles(t, store), erasedName)
 
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)

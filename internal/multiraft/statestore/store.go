@@ -25,6 +25,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/pebblepurge"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
@@ -111,8 +112,7 @@ func (store *Store) newPebbleOptions(options Options) *pebble.Options {
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
 	}
-	// Purge has to fill the manifest. A larger database still waits for as many edits as there are tables.
-	result.MaxManifestFileSize = 4 << 10
+	result.MaxManifestFileSize = pebblepurge.MaxManifestBytes
 	// An ingestion that is queued behind memtables relies on the write-ahead log.
 	result.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

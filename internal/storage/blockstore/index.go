@@ -20,6 +20,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/pebblepurge"
 )
 
 // The keys of the index. Values are sequences of unsigned varints.
@@ -106,11 +107,12 @@ type index struct {
 func openIndex(fileSystem vfs.FS, path string, logger pebbleLogger, onDamage func()) (_ *index, err error) {
 	defer recoverSyncFailure(&err)
 	options := &pebble.Options{
-		FS:                 fileSystem,
-		FormatMajorVersion: pebble.FormatColumnarBlocks,
-		DisableWAL:         true,
-		CacheSize:          indexCacheBytes,
-		MemTableSize:       indexMemtableBytes,
+		FS:                  fileSystem,
+		FormatMajorVersion:  pebble.FormatColumnarBlocks,
+		DisableWAL:          true,
+		CacheSize:           indexCacheBytes,
+		MemTableSize:        indexMemtableBytes,
+		MaxManifestFileSize: pebblepurge.MaxManifestBytes,
 		// Hashes are uniform, so each compaction of level 0 rewrites the level
 		// below it. Merging more flushes at a time reduces that cost.
 		L0CompactionThreshold:       8,

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base/pebblepurge"
 )
 
 // purgeRoundSegmentCount bounds the time for which a purge delays compactions.
@@ -31,7 +33,10 @@ func (store *Store) Purge(ctx context.Context, pace func(ctx context.Context, by
 	}
 	// The index's files have the hashes of deleted blocks.
 	return store.runPurgeStep(purgedIndex, func() error {
-		return store.index.db.Compact(ctx, []byte{blockKeyPrefix}, []byte{blockKeyPrefix + 1}, false)
+		return pebblepurge.Database{
+			DB: store.index.db, FS: store.options.FS, Directory: store.getIndexPath(),
+			Flush: func() error { return store.index.checkpoint(ctx) },
+		}.Purge(ctx)
 	})
 }
 

@@ -70,3 +70,24 @@ func TestPurgeRemovesWhatCompactionLeavesOfDeletedBlocks(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestPurgeRemovesHashesFromIndexFiles(t *testing.T) {
+	options := Options{Directory: t.TempDir()}
+	store, err := Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	retained, erased := []byte("retained"), []byte("erased")
+	// Each hash is the first key of a table, so the manifest has it too.
+	for _, data := range [][]byte{retained, erased} {
+		_, err := store.Put(block.Sum(data), data, 1, KeepCached)
+		require.NoError(t, err)
+		require.NoError(t, store.index.checkpoint(t.Context()))
+	}
+	hash := block.Sum(erased)
+	_, err = store.Delete([]block.Hash{hash}, func(Info) bool { return true })
+	require.NoError(t, err)
+	require.NoError(t, store.Purge(t.Context(), func(context.Context, int) error { return nil }))
+	require.Zero(t, countFilesWithBytes(t, options.Directory, hash[:]))
+	_, err = store.Verify(block.Sum(retained))
+	require.NoError(t, err)
+}
