@@ -18,7 +18,8 @@ These were compared by arithmetic; the last was built.
 | Refuse a clone of a degraded stripe | Copies pass that call, and the refusal makes the source no safer |
 | A limit at the recipient | An empty node would accept every block, and repair would then force those on the other two owners |
 | Copies up to 80%, like the deferral | It leaves 5 points before history is discarded, and no space for the fragments that must still be rebuilt |
-| **Copies and surplus fragments up to 60%** | Chosen |
+| Drop a moved fragment above 60% | Built and removed: the absent rack returned with duplicates of the remaining indexes, and the loss of another rack lost 19 of 440 files |
+| **Copies and second fragments up to 60%, and above it only the fragments that raise the spread towards ten** | Chosen |
 
 60% is the use at which the loss of one of four domains, the fewest that coding allows, leads to 80%. The sender checks all three owners, from the
 space in their answers. It reserves 11 times each block until the next answer, because the other holders act at the same time.

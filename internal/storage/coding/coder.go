@@ -7,7 +7,8 @@
 // Invariants:
 //   - A node drops a cold copy or a surplus fragment only after all owners of the stripe confirmed theirs
 //     under one map, with stamps at least as high, and have reread the fragments that replace it. Its own
-//     stamp, the stripe's owners and the setting must not have changed since (B5). A copy needs 11 owners.
+//     stamp, the stripe's owners and the setting must not have changed since (B5). A copy needs 11 owners,
+//     and a fragment a stripe that survives the loss of any failure domain.
 //   - Copies justify dropping a fragment only while coding is disabled, when no stripe justifies dropping a copy.
 //     A map without any setting, as from an older backup, justifies neither.
 //   - Every stored fragment and every assembled range derives from bytes that match the block's hash (B6).

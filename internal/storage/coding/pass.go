@@ -56,6 +56,8 @@ type owner struct {
 	isStored bool
 	// isConfirmed is set if it has also reread or just stored it.
 	isConfirmed bool
+	// isOmitted is set if it is not asked to build its fragment (see omitUnneededFragments).
+	isOmitted bool
 }
 
 // task is the state of one local copy or fragment.

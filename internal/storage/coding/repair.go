@@ -53,7 +53,7 @@ func (pass *Pass) RepairFragments(ctx context.Context, fragments []blockstore.In
 		// A stripe that lacks one fragment goes before rebalancing, like a block with two copies.
 		copyCount := max(t.computeSpread(isStored)-fragment.DataCount, 1)
 		isDeferred[t] = !round.Covers(copyCount) || t.hasAllCopies() && !round.Covers(placement.CopyCount)
-		if pass.lacksSpareSpace() && pass.isReplaced(t) {
+		if pass.lacksSpareSpace(pass.options.NodeID) && pass.isReplaced(t) {
 			isDeferred[t] = false // The more urgent rebuilds need its space.
 		}
 	}
@@ -78,12 +78,9 @@ func (pass *Pass) RepairFragments(ctx context.Context, fragments []blockstore.In
 
 func (pass *Pass) isSurplus(t *task) bool { return !pass.isSelf(t.stripe[t.GetFragmentIndex()]) }
 
-// canDropSurplus reports whether the fragment of t is surplus, and is to be dropped once all owners have theirs. If the
-// stripe lacks nodes or domains, that needs an owner of its index, and this node to be an owner without spare space.
-func (pass *Pass) canDropSurplus(t *task) bool {
-	return pass.isSurplus(t) && (t.stripe.IsDomainSafe() || t.stripe[t.GetFragmentIndex()] != nil &&
-		slices.ContainsFunc(t.stripe[:], pass.isSelf) && pass.lacksSpareSpace())
-}
+// canDropSurplus reports whether the fragment of t is surplus, and is to be dropped once all owners have theirs. While
+// the stripe lacks nodes or domains, it stays: with the fragments of the absent nodes, it is part of a safe stripe.
+func (pass *Pass) canDropSurplus(t *task) bool { return pass.isSurplus(t) && t.stripe.IsDomainSafe() }
 
 // isReplaced reports whether the fragment of t can be dropped after its owner has reread it (B5).
 func (pass *Pass) isReplaced(t *task) bool {
@@ -99,7 +96,8 @@ func (pass *Pass) isPending(t *task) bool {
 	return t.isStripeComplete() || !slices.ContainsFunc(t.stripe[:], pass.isSelf) ||
 		t.computeSpread(isStored) < placement.MinSafeSpread && !t.hasAllCopies() ||
 		!areAllOwners(t.fragmentOwners, func(target owner) bool {
-			return target.Node == nil || target.isStored || pass.lacksSpace(target, maxFragmentBytes)
+			return target.Node == nil || target.isStored || target.isOmitted ||
+				pass.lacksSpace(target, maxFragmentBytes)
 		})
 }
 
@@ -121,12 +119,15 @@ func (pass *Pass) needsCopies(t *task) bool {
 
 // completeStripes has the owners build the fragments that they lack, and drops the surplus ones (B5).
 func (pass *Pass) completeStripes(ctx context.Context, tasks []*task) error {
+	for _, t := range tasks {
+		pass.omitUnneededFragments(t)
+	}
 	isOffered := func(t *task, index int) bool {
 		target := t.fragmentOwners[index]
 		// Without all owners nothing can be dropped, so rereading is of no use.
 		mustReread := index == t.GetFragmentIndex() && pass.canDropSurplus(t) &&
 			areAllOwners(getFragmentOwners(t), pass.canStoreFragment)
-		return pass.canStoreFragment(target) && (!target.isStored || mustReread)
+		return pass.canStoreFragment(target) && !target.isOmitted && (!target.isStored || mustReread)
 	}
 	offered := selectTasks(tasks, func(t *task) bool {
 		for index := range t.fragmentOwners {

@@ -5,11 +5,13 @@ import (
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
-// While a stripe lacks nodes or failure domains, full copies and surplus fragments make it safer. They need up to
+// While a stripe lacks nodes or failure domains, full copies and second fragments make it safer. They need up to
 // three times its space, so they may use only spare space: the first spareLimitPercent of a node. With that much in
 // use, the fragments of one of four domains still fit below the 80% at which the control leader defers repair.
 const spareLimitPercent = 60
@@ -51,12 +53,31 @@ func (pass *Pass) canConvertIntoReserve(t *task) bool {
 	})
 }
 
-// lacksSpareSpace reports whether this node has answered that it has reached spareLimitPercent.
-func (pass *Pass) lacksSpareSpace() bool {
+// lacksSpareSpace reports whether node has answered that it has reached spareLimitPercent.
+func (pass *Pass) lacksSpareSpace(node ids.NodeID) bool {
 	pass.mu.Lock()
 	defer pass.mu.Unlock()
-	space, isKnown := pass.spaces[pass.options.NodeID]
+	space, isKnown := pass.spaces[node]
 	return isKnown && !space.hasSpareBytes(0)
+}
+
+// omitUnneededFragments limits the space of a stripe that lacks nodes or domains, whose surplus fragments all stay.
+// An owner without spare space builds a second fragment only if the stripe needs it to approach MinSafeSpread.
+func (pass *Pass) omitUnneededFragments(t *task) {
+	if t.stripe.IsDomainSafe() {
+		return
+	}
+	isExpected := func(target owner) bool {
+		return target.isStored || pass.canStoreFragment(target) && !target.isOmitted
+	}
+	requiredSpread := min(t.computeSpread(isExpected), placement.MinSafeSpread)
+	for index, target := range t.fragmentOwners {
+		isSecondFragment := target.Node != nil && !target.isStored && t.fragmentMasks[target.ID] != 0
+		if isSecondFragment && pass.lacksSpareSpace(target.ID) {
+			t.fragmentOwners[index].isOmitted = true
+			t.fragmentOwners[index].isOmitted = t.computeSpread(isExpected) >= requiredSpread
+		}
+	}
 }
 
 func (pass *Pass) haveSpareBytes(targets []owner, byteCount int) bool {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
-	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -67,17 +66,34 @@ func TestRepairMakesCopiesOfStripeOnlyIfAllOwnersHaveSpareSpace(t *testing.T) {
 	require.Equal(t, 3, copyCount)
 }
 
-func TestMovedFragmentsOfShortStripeAreDroppedWithoutSpareSpace(t *testing.T) {
+func TestShortStripeBuildsOnlyNeededFragmentsWithoutSpareSpace(t *testing.T) {
 	cluster := newCodingCluster(t, 12)
 	cluster.convertAll()
-	cluster.setUsedPercent(50)
-	cluster.takeNodesOut(cluster.getStripe()[:2]...)
-	_, fragmentCount := cluster.runLivePasses()
-	require.Greater(t, fragmentCount, fragment.Count, "the new stripe must reassign an index")
 	cluster.setUsedPercent(70)
-	_, fragmentCount = cluster.runLivePasses()
-	require.LessOrEqual(t, fragmentCount, fragment.Count)
+	cluster.takeNodesOut(cluster.getStripe()[:2]...)
+	cluster.runLivePasses()
+	_, neededCount := cluster.runLivePasses()
 	cluster.requireTolerance(2, cluster.nodes)
+	cluster.setUsedPercent(50)
+	_, completeCount := cluster.runLivePasses()
+	require.Less(t, neededCount, completeCount)
+}
+
+func TestOutageInFullClusterKeepsTheOriginalStripe(t *testing.T) {
+	for absentCount := 2; absentCount <= 3; absentCount++ {
+		t.Run(fmt.Sprint(absentCount), func(t *testing.T) {
+			cluster := newCodingCluster(t, 12)
+			cluster.convertAll()
+			cluster.setUsedPercent(70)
+			stripe := cluster.getStripe()
+			cluster.takeNodesOut(stripe[:absentCount]...)
+			cluster.runLivePasses()
+			cluster.runLivePasses()
+			for index, node := range stripe {
+				require.NotZero(t, node.getFragmentMask(coldBlock.Hash)&(1<<index), "fragment %d", index)
+			}
+		})
+	}
 }
 
 func TestStampCountsTenFragmentsAndRepairReachesTheEleventh(t *testing.T) {
