@@ -143,11 +143,8 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 				return attempted
 			}
 			lastErr, s.previous, s.previousEnd = attempted.err, address, time.Now()
-			if rpc.IsAdmissionRefusal(attempted.err) {
-				c.restartTimeout() // The node is alive, and overload fails no call.
-			}
 			if fserr.Is(attempted.err, fserr.Overloaded) {
-				c.router.getNode(address).waitForRetryToken(ctx, c.deadline.Load().GetTime())
+				c.waitAfterRefusal(ctx, address, attempted.err)
 			}
 		}
 		if err := c.waitBeforeRetry(ctx, &s, retryIndex, address == ""); err != nil {
@@ -158,6 +155,16 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 		}
 		address = c.chooseNextAddress(&s, retryIndex, attempted.err)
 	}
+}
+
+// waitAfterRefusal waits for a retry token. If err is an admission refusal, the node is alive, and overload fails no
+// call. Neither the time before that wait nor the wait itself then counts towards the timeout.
+func (c *call[Request, Response]) waitAfterRefusal(ctx context.Context, address string, err error) {
+	if rpc.IsAdmissionRefusal(err) {
+		c.restartTimeout()
+		defer c.restartTimeout()
+	}
+	c.router.getNode(address).waitForRetryToken(ctx, c.deadline.Load().GetTime())
 }
 
 // attempt calls address on the caller's goroutine. If the node stays unresponsive, a

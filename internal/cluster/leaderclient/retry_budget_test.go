@@ -35,3 +35,17 @@ func TestRefusedCallsShareOneRetryBudget(t *testing.T) {
 	hasRecovered.Store(true)
 	require.NoError(t, calls.Wait())
 }
+
+func TestWaitForARetryTokenDoesNotCountTowardsTheTimeout(t *testing.T) {
+	var wasRefused atomic.Bool
+	group := startFakeGroup(t, Options{Timeout: 3 * time.Second}, func(context.Context, []string) error {
+		if wasRefused.Swap(true) {
+			return nil
+		}
+		return fserr.New(fserr.Overloaded, "not admitted: other calls are ahead")
+	})
+	budget := newRetryBudget()
+	budget.turn <- struct{}{} // Other calls are ahead for longer than the timeout.
+	group.router.getNode(group.addresses[0]).retryBudget.Store(budget)
+	group.requireLeader(t, 0)
+}
