@@ -69,7 +69,16 @@ func (l *Leader) GetInode(
 func (l *Leader) ReadDirectory(
 	reader namespace.Reader, request *namespacepb.ReadDirectoryRequest,
 ) (*namespacepb.ReadDirectoryResponse, error) {
+	lateResultCount := l.loggedCommits.lateResultCount.Load()
 	response, err := reader.ReadDirectory(request)
+	for _, entry := range response.GetEntries() {
+		if entry.State == nil {
+			continue
+		}
+		if err := l.checkOverdueCommits(entry.State, lateResultCount); err != nil {
+			return nil, err
+		}
+	}
 	if err == nil {
 		response.Lease = l.grantValues(request.Lease, func(o *offer) {
 			o.addInode(request.Lease, response.Directory.Attributes)

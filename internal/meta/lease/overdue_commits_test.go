@@ -29,6 +29,12 @@ func TestReadDoesNotOvertakeACommitAfterItsDeadline(t *testing.T) {
 		require.True(t, fserr.Is(lookUpName("file"), fserr.Unavailable))
 		_, err := f.GetInode(f.cluster.Shards[0].NewReader(), &namespacepb.GetInodeRequest{Inode: file})
 		require.True(t, fserr.Is(err, fserr.Unavailable))
+		listing := &namespacepb.ReadDirectoryRequest{Directory: root}
+		_, err = f.ReadDirectory(f.cluster.Shards[0].NewReader(), listing)
+		require.NoError(t, err)
+		listing.WithStates = true
+		_, err = f.ReadDirectory(f.cluster.Shards[0].NewReader(), listing)
+		require.True(t, fserr.Is(err, fserr.Unavailable))
 		require.NoError(t, lookUpName("other"))
 		return nil
 	}
