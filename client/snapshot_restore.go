@@ -83,7 +83,7 @@ func (s snapshotCopy) copyEntry(ctx context.Context, entry *snapshotpb.Entry, de
 		s.FileCount.Add(1)
 		s.ByteCount.Add(int64(entry.Size))
 		store := snapshot.NewStore(s.Client.Core)
-		err = store.RestoreContents(ctx, s.source, s.tasks, entry, destination.State.GetInode())
+		err = store.RestoreContents(ctx, s.source, s.tasks, entry, destination.State.Attributes)
 	}
 	if err != nil {
 		return err

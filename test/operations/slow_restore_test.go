@@ -15,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -48,7 +49,7 @@ func TestSlowRestoreOfOneFileAdvancesItsPin(t *testing.T) {
 		f.waitUntil("the epoch advances", func() bool { return core.Session.GetEpoch() >= endEpoch })
 		return core.Blocks.Stamp(ctx, hash, length, epoch)
 	}
-	destination := ids.Inode(lookupTopDirectory(t, files, "copy"))
+	destination := &namespacepb.Attributes{Inode: lookupTopDirectory(t, files, "copy")}
 	for entry, err := range snapshottree.Entries.ReadItems(ctx, store.ReadNode, created.Root, nil) {
 		require.NoError(t, err)
 		require.NoError(t, store.RestoreContents(ctx, source, forkjoin.NewPool(1), entry, destination))

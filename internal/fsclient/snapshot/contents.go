@@ -2,6 +2,8 @@ package snapshot
 
 import (
 	"context"
+	"math/rand/v2"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
@@ -16,6 +18,8 @@ const (
 	// maxPinAge is the number of epochs after which a restore starts no more transfers under one pin.
 	maxPinAge           = 4
 	maxFencedRetryCount = 3
+	// reservationReleaseTimeout bounds the call that releases a reservation, which otherwise expires.
+	reservationReleaseTimeout = time.Second
 )
 
 // Source is where a restore finds a tree's blocks.
@@ -36,9 +40,13 @@ func (s *Store) GetSource() Source {
 // RestoreContents gives the new, empty file destination the bytes of file. It commits a version for each page of
 // extents, and more if their blocks arrive slowly, so destination must not have its final name yet.
 func (s *Store) RestoreContents(
-	ctx context.Context, source Source, pool *forkjoin.Pool, file *snapshotpb.Entry, destination ids.Inode,
+	ctx context.Context, source Source, pool *forkjoin.Pool, file *snapshotpb.Entry,
+	destination *namespacepb.Attributes,
 ) error {
-	w := &contentsWriter{store: s, source: source, pool: pool, inode: destination}
+	w := &contentsWriter{
+		store: s, source: source, pool: pool,
+		inode: ids.Inode(destination.Inode), isInProject: destination.Project != 0,
+	}
 	for extent, err := range snapshottree.Extents.ReadItems(ctx, source.ReadNode, file, nil) {
 		if err != nil {
 			return err
@@ -60,7 +68,9 @@ type contentsWriter struct {
 	pool   *forkjoin.Pool
 	inode  ids.Inode
 
-	version, size uint64
+	isInProject    bool
+	allocatedBytes int64
+	version, size  uint64
 	// pending has the next extents, in order.
 	pending []*namespacepb.Extent
 }
@@ -110,12 +120,41 @@ func (w *contentsWriter) commitPrefix(ctx context.Context, size uint64) error {
 	if err != nil {
 		return err
 	}
-	response, err := w.store.core.Meta.Mutate(ctx, &namespacepb.MutateRequest{
-		Operation: &namespacepb.MutateRequest_Commit{Commit: commit},
-	})
+	response, err := w.commitWithinQuota(ctx, commit)
 	if err == nil {
+		w.allocatedBytes = int64(response.GetState().GetAttributes().GetAllocatedBytes())
 		w.version, w.size = response.GetState().GetVersion().GetNumber(), commit.Size
 		w.pending = w.pending[len(commit.Extents):]
 	}
 	return err
+}
+
+// commitWithinQuota reserves the bytes of commit first. The shard checks a commit without a reservation only against
+// the other shards' periodic reports.
+func (w *contentsWriter) commitWithinQuota(
+	ctx context.Context, commit *namespacepb.Commit,
+) (_ *namespacepb.MutateResponse, err error) {
+	meta := w.store.core.Meta
+	if w.isInProject && len(commit.Extents) > 0 {
+		commit.ReservationId = rand.Uint64() | 1
+		defer func() {
+			if err != nil { // A successful commit ends its reservation.
+				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reservationReleaseTimeout)
+				defer cancel()
+				release := &namespacepb.ReserveRequest{Inode: commit.Inode, ReservationId: commit.ReservationId}
+				_, _ = meta.Reserve(ctx, release)
+			}
+		}()
+		request := &namespacepb.ReserveRequest{
+			Inode: commit.Inode, ReservationId: commit.ReservationId,
+			BaseBytes: w.allocatedBytes, AcceptedBytes: w.allocatedBytes, RequiredBytes: w.allocatedBytes,
+		}
+		for _, extent := range commit.Extents {
+			request.RequiredBytes += int64(extent.Length)
+		}
+		if _, err := meta.Reserve(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	return meta.Mutate(ctx, &namespacepb.MutateRequest{Operation: &namespacepb.MutateRequest_Commit{Commit: commit}})
 }
