@@ -65,8 +65,9 @@ func (t *Table) waitForChangesOfKilledThread(ctx context.Context, thread procfs.
 		}
 		return !hasDeadline && w.isSavedAtExitLocked(process) && !w.hasLockLocked() && !slices.Contains(copies, w)
 	})
+	listMemories := t.newClaimedMemoryLister(process)
 	for _, w := range slices.Concat(copies, otherCopies) {
-		w.setDeadline(process, deadline)
+		w.setDeadline(process, deadline, listMemories)
 	}
 	for _, w := range otherCopies {
 		go func() { // The Flush of w reports a failure.
@@ -91,8 +92,8 @@ type killedWriters struct {
 }
 
 // setDeadline limits the commits of the unsaved changes that the killed process has made.
-func (w *workingCopy) setDeadline(process procfs.ThreadID, deadline time.Time) {
-	f, isInDatabase := w.file, w.isInClaimedDatabase(process)
+func (w *workingCopy) setDeadline(process procfs.ThreadID, deadline time.Time, listMemories func() []*File) {
+	f, isInDatabase := w.file, w.isInClaimedDatabase(listMemories)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if _, hasDeadline := w.killed.deadlines[process]; hasDeadline || !w.status.Dirty {

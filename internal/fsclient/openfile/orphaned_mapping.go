@@ -68,7 +68,7 @@ func (h *Handle) limitKilledMapping() bool {
 	if !isOrphaned || !h.isMappingKilled() {
 		return false
 	}
-	w.setDeadline(process, time.Now().Add(filedata.CommitTimeout))
+	w.setDeadline(process, time.Now().Add(filedata.CommitTimeout), w.file.table.newClaimedMemoryLister(process))
 	return true
 }
 
