@@ -74,8 +74,12 @@ func (f *fixture) newSettings() *config.S3Settings {
 
 // addGateway returns the fixture of a further gateway, which has its own session.
 func (f *fixture) addGateway(settings *config.S3Settings) *fixture {
+	return f.addGatewayWithClient(connectAsRoot(f.T), settings)
+}
+
+func (f *fixture) addGatewayWithClient(cluster *client.Client, settings *config.S3Settings) *fixture {
 	added := *f
-	added.server = New(connectAsRoot(f.T), settings, nil)
+	added.server = New(cluster, settings, nil)
 	addresses, result := make(chan net.Addr, 1), make(chan error, 1)
 	go func() { result <- added.server.Serve(f.Context(), func(address net.Addr) { addresses <- address }) }()
 	select {

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+)
+
+// connectWithScope returns a client whose certificate is limited to the bucket, which becomes a project.
+func (f *fixture) connectWithScope() *client.Client {
+	require.NoError(f, f.cluster.SetQuota(f.Context(), f.directory, client.QuotaAmount{Bytes: 1 << 30}))
+	executable, directory := testcluster.BuildExecutable(f), f.TempDir()
+	token, err := exec.Command(executable, "token", "client", "--project", f.directory).Output()
+	require.NoError(f, err)
+	require.NoError(f, os.WriteFile(directory+"/token", token, 0o600))
+	name := "gateway-" + strings.ToLower(rand.Text()[:8])
+	join := exec.Command(executable, "join", directory+"/token", "--dir", directory, "--name", name)
+	output, err := join.CombinedOutput()
+	require.NoError(f, err, "%s", output)
+	scoped, err := client.Connect(f.Context(), client.Options{ConfigFile: directory + "/mount.toml"})
+	require.NoError(f, err)
+	f.Cleanup(func() { scoped.Close() })
+	return scoped.WithUser(client.User{})
+}
+
+func TestScopedDeleteKeepsADirectoryWithSnapshots(t *testing.T) {
+	f := newFixture(t)
+	f = f.addGatewayWithClient(f.connectWithScope(), f.newSettings())
+	f.requireSuccess(f.putObject("run/file", ""))
+	_, err := f.cluster.CreateSnapshot(t.Context(), f.directory+"/run", "first", client.SnapshotOptions{})
+	f.requireSuccess(err, f.deleteObject("run/file"))
+	knownbug.ExpectFailure(t, "gateways-11", !slices.Contains(f.listPaths(), "run"), "the directory is removed")
+}
+
+func TestUploadIntoAProjectGivesNoDirectoryOutsideIt(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.requireSuccess(f.putObject("project/", ""), f.files.Chown(ctx, ".", 0, 0),
+		f.cluster.SetQuota(ctx, f.directory+"/project", client.QuotaAmount{Bytes: 1 << 20}))
+	f.startUpload("project/object", "data")
+	user := f.files.WithUser(client.User{UID: alice.UID, GID: alice.GID})
+	require.ErrorIs(t, user.WriteFile(ctx, "outside", nil, 0o644), syscall.EACCES)
+	err := user.WriteFile(ctx, fmt.Sprintf("%s/%d/large", stagingName, alice.UID), make([]byte, 2<<20), 0o644)
+	knownbug.ExpectFailure(t, "gateways-12", err == nil, "the user writes more than the quota in the staging directory")
+}
