@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/incarnation"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
 )
 
 // clientCommand is the body of a command that works on the cluster's files.
@@ -22,6 +23,13 @@ func (o *globalOptions) connectClient(ctx context.Context) (*client.Client, erro
 	return client.Connect(ctx, client.Options{ConfigFile: o.configPath})
 }
 
+// closeClient ends a command's session once the caps on bytes have admitted its last transfer, or ctx has ended.
+// A transfer is charged when it begins, so a loop of short commands would otherwise exceed them.
+func closeClient(ctx context.Context, cluster *client.Client) {
+	defer cluster.Close()
+	_ = clientcore.Get(cluster).WaitForByteDebt(ctx) // An interruption does not undo the command's work.
+}
+
 // withClient returns a RunE function that runs command in a session.
 func (o *globalOptions) withClient(run clientCommand) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
@@ -29,7 +37,7 @@ func (o *globalOptions) withClient(run clientCommand) func(*cobra.Command, []str
 		if err != nil {
 			return err
 		}
-		defer cluster.Close()
+		defer closeClient(command.Context(), cluster)
 		return run(command.Context(), cluster, arguments)
 	}
 }

@@ -92,7 +92,7 @@ func (o streamOptions) saveInput(
 	if err != nil {
 		return client.CopyResult{}, err
 	}
-	defer cluster.Close()
+	defer closeClient(ctx, cluster)
 	umask := syscall.Umask(0o077)
 	syscall.Umask(umask)
 	return transfer.PutStream(ctx, cluster, input, destination, 0o644&^os.FileMode(umask))

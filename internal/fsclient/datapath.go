@@ -73,6 +73,11 @@ func (c *Client) CloseDiskCache() error {
 // HasByteCap reports whether the reads and writes of the user of ctx may wait for longer than those of others.
 func (c *Client) HasByteCap(ctx context.Context) bool { return c.throttle.HasByteCap(ctx) }
 
+// WaitForRead charges a read of byteCount bytes that bypasses Files, and waits until the caps allow it.
+func (c *Client) WaitForRead(ctx context.Context, byteCount int) error {
+	return c.throttle.WaitForBytes(ctx, byteCount, true)
+}
+
 // WaitForByteDebt returns once the caps on bytes would let a write of the user of ctx begin. It charges nothing.
 func (c *Client) WaitForByteDebt(ctx context.Context) error {
 	return c.throttle.WaitForBytes(ctx, 0, false)

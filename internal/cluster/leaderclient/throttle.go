@@ -14,6 +14,8 @@ import (
 type Throttle interface {
 	// WaitForCall fails only if ctx ends.
 	WaitForCall(ctx context.Context, request rpc.Message) error
+	// WaitForCallDebt is WaitForCall without the charge.
+	WaitForCallDebt(ctx context.Context) error
 	// HasCallCap reports whether the calls with ctx may wait for longer than others of this process.
 	HasCallCap(ctx context.Context) bool
 }
@@ -27,6 +29,21 @@ func (r *Router) HasCallCap(ctx context.Context) bool {
 	return throttle != nil && (*throttle).HasCallCap(ctx)
 }
 
+// WaitForCallDebt is that of the throttle, if there is one.
+func (r *Router) WaitForCallDebt(ctx context.Context) error {
+	if throttle := r.throttle.Load(); throttle != nil {
+		return describeCapWaitError((*throttle).WaitForCallDebt(ctx))
+	}
+	return nil
+}
+
+func describeCapWaitError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.Join(fserr.New(fserr.Unavailable, "the call waited for a cap"), err)
+}
+
 // run is retry after the wait for the throttle.
 func (c *call[Request, Response]) run(ctx context.Context) result[Response] {
 	// A program of the Go API can act for other users, whom only its requests name.
@@ -36,7 +53,7 @@ func (c *call[Request, Response]) run(ctx context.Context) result[Response] {
 	}
 	if throttle := c.router.throttle.Load(); throttle != nil && c.method.IsLimited() {
 		if err := (*throttle).WaitForCall(ctx, any(c.request).(rpc.Message)); err != nil {
-			return result[Response]{err: errors.Join(fserr.New(fserr.Unavailable, "the call waited for a cap"), err)}
+			return result[Response]{err: describeCapWaitError(err)}
 		}
 		c.startTimeout()
 	}

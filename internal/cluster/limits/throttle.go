@@ -81,6 +81,19 @@ func NewThrottle(options ThrottleOptions) *Throttle {
 	}
 }
 
+type creditKey struct{}
+
+// WithCredit returns a context whose calls and transfers are charged, but do not wait. It is for work that other users
+// or the exit of a killed process depend on. The user's later work waits for the debt.
+func WithCredit(ctx context.Context) context.Context {
+	return context.WithValue(ctx, creditKey{}, true)
+}
+
+// WaitForCallDebt returns once the caps would let a call of the user of ctx begin. It charges nothing.
+func (t *Throttle) WaitForCallDebt(ctx context.Context) error {
+	return t.waitForCaps(ctx, t.options.GetLimits(), resourceCalls, 0)
+}
+
 // WaitForCall charges a call to a shard, and waits until the caps allow it. It fails only if ctx ends first.
 func (t *Throttle) WaitForCall(ctx context.Context, request rpc.Message) error {
 	limits := t.options.GetLimits()
@@ -141,6 +154,10 @@ func (t *Throttle) listCappedSubjects(ctx context.Context, limits []*controlpb.L
 }
 
 func (t *Throttle) waitForCaps(ctx context.Context, limits []*controlpb.Limit, r resource, amount float64) error {
+	if ctx.Value(creditKey{}) != nil {
+		t.chargeCaps(ctx, limits, r, amount)
+		return nil
+	}
 	for _, s := range t.listCappedSubjects(ctx, limits, r) {
 		if err := t.waitForTokens(ctx, s, r, amount); err != nil {
 			return err

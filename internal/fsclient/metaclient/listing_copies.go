@@ -12,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
+	"github.com/vulcan-fs/vulcan/internal/cluster/limits"
 	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -123,6 +124,11 @@ func (c *Client) ReadListing(ctx context.Context, directory ids.Inode) (_ partit
 func (c *Client) updateCopy(
 	ctx context.Context, directory ids.Inode, kept *listingCopy, maxEntries int, earliestStart time.Time,
 ) (partition.Listing, error) {
+	// Other users need updatePermit, so its holder must not wait for a cap.
+	if err := c.router.WaitForCallDebt(ctx); err != nil {
+		return partition.Listing{}, err
+	}
+	ctx = limits.WithCredit(ctx)
 	waitCtx, cancel := ctxtime.WithRunningTimeout(ctx, c.router.Timeout())
 	defer cancel()
 	if err := kept.updatePermit.Acquire(waitCtx, 1); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
@@ -46,7 +47,7 @@ func ServeMount(ctx context.Context, core *fsclient.Client, mountPoint string) e
 		MountOptions: fuse.MountOptions{
 			Name: "vulcan-snapshots", FsName: "vulcan-snapshots", AllowOther: true, EnableAcl: true,
 			DirectMountStrict: true, DirectMountFlags: syscall.MS_RDONLY | syscall.MS_NOSUID | syscall.MS_NODEV,
-			Options: []string{"default_permissions"}, MaxWrite: 1 << 20,
+			Options: []string{"default_permissions"}, MaxWrite: 1 << 20, MaxBackground: maxBackgroundRequests,
 			// Replies come from memory, and one of MaxWrite bytes exceeds the largest pipe.
 			DisableSplice: true,
 		},
@@ -184,7 +185,7 @@ type snapshotRoot struct {
 	record *snapshotpb.Snapshot
 }
 
-func (r *snapshotRoot) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+func (r *snapshotRoot) checkAccess(ctx context.Context) syscall.Errno {
 	series, accessible, errno := r.series.readSnapshots(ctx)
 	switch {
 	case errno != 0:
@@ -194,6 +195,30 @@ func (r *snapshotRoot) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.A
 	case !slices.ContainsFunc(accessible, r.record.EqualVT):
 		return syscall.EACCES
 	}
+	return 0
+}
+
+func (r *snapshotRoot) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	if errno := r.checkAccess(ctx); errno != 0 {
+		return errno
+	}
 	r.fillAttributes(&out.Attr)
 	return 0
+}
+
+// Getxattr does not check the caller for a missing ACL, which the kernel requests in each permission check.
+func (r *snapshotRoot) Getxattr(ctx context.Context, name string, buffer []byte) (uint32, syscall.Errno) {
+	if !posix.IsACLXattr(name) || len(r.entry.ToAttributes().GetACLXattr(name)) > 0 {
+		if errno := r.checkAccess(ctx); errno != 0 {
+			return 0, errno
+		}
+	}
+	return r.storedInode.Getxattr(ctx, name, buffer)
+}
+
+func (r *snapshotRoot) Listxattr(ctx context.Context, buffer []byte) (uint32, syscall.Errno) {
+	if errno := r.checkAccess(ctx); errno != 0 {
+		return 0, errno
+	}
+	return r.storedInode.Listxattr(ctx, buffer)
 }

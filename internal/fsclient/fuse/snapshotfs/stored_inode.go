@@ -20,8 +20,9 @@ const kernelCacheTimeout = 365 * 24 * time.Hour
 // storedInode is an entry of a snapshot. Its methods ignore interrupts, as those of a local disk do.
 type storedInode struct {
 	fs.Inode
-	system *fileSystem
-	entry  *snapshotpb.Entry
+	system  *fileSystem
+	entry   *snapshotpb.Entry
+	openers openers
 }
 
 // deriveIdentity returns 127 bits that depend only on an inode's path.
@@ -63,15 +64,16 @@ func (n *storedInode) Readlink(context.Context) ([]byte, syscall.Errno) {
 	return n.entry.SymlinkTarget, 0
 }
 
-func (n *storedInode) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	return nil, fuse.FOPEN_KEEP_CACHE, 0
+func (n *storedInode) Open(ctx context.Context, _ uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	return n.openers.addOpen(getRequestUser(ctx)), fuse.FOPEN_KEEP_CACHE, 0
 }
 
 func (n *storedInode) Read(
-	_ context.Context, _ fs.FileHandle, buffer []byte, offset int64,
+	ctx context.Context, _ fs.FileHandle, buffer []byte, offset int64,
 ) (fuse.ReadResult, syscall.Errno) {
 	system := n.system
-	data, err := snapshottree.ReadFile(context.Background(), system.readNode, system.blocks, n.entry, buffer, offset)
+	ctx = n.admitRead(ctx, int(min(int64(len(buffer)), max(int64(n.entry.Size)-offset, 0))))
+	data, err := snapshottree.ReadFile(ctx, system.readNode, system.blocks, n.entry, buffer, offset)
 	return fuse.ReadResultData(data), system.convertError(&n.Inode, err)
 }
 
