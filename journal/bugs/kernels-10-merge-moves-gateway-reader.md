@@ -12,7 +12,7 @@ The group of handles was split only after a save of locked ranges, but fills, ap
 
 ## Fix
 
-Every merge splits the group. The handles that have not written keep the previous version, writable ones too. The copy for them
+Every merge splits the group. Read-only handles keep the previous version; for writable ones the bug stays open (mounts-3). The copy for them
 shares the open base version, so it needs no request and cannot fail. A direct read that overlaps the split is repeated; that race was
 found by reading, and no test reaches it.
 

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // maxSharedFileBytes exceeds the size of every file of TestHandlesOfOneFile.
@@ -85,6 +87,7 @@ func TestHandlesOfOneFile(t *testing.T) {
 		"UpdateAfterClosedRewrite":  checkUpdateAfterClosedRewrite,
 		"RewriteBesideClosedEditor": checkRewriteBesideClosedEditor,
 		"MergeMovesOnlyWriters":     checkMergeMovesOnlyWriters,
+		"MergeKeepsWritersTogether": checkMergeKeepsWritersTogether,
 	} {
 		t.Run(name, func(t *testing.T) {
 			file := sharedFile{t, server, name, filepath.Join(readerPath, name)}
@@ -286,6 +289,20 @@ func checkMergeMovesOnlyWriters(t *testing.T, file sharedFile) {
 		require.Equal(t, "CG"+original[2:], file.readRemotely())
 		require.Equal(t, "CG"+original[2:], readText(t, writer))
 		require.Equal(t, original, readText(t, reader))
-		require.Equal(t, original, readText(t, writableReader))
+		text := readText(t, writableReader)
+		require.Contains(t, []string{original, "CG" + original[2:]}, text)
+		knownbug.ExpectFailure(t, "kernels-10", text != original, "a writable handle got the other mount's bytes")
 	}
+}
+
+// checkMergeKeepsWritersTogether has a handle whose first write follows the merge, and covers the previous version.
+func checkMergeKeepsWritersTogether(t *testing.T, file sharedFile) {
+	first, second := file.openHandle(os.O_RDWR), file.openHandle(os.O_RDWR)
+	file.saveRemotely(os.O_APPEND, "CC")
+	file.writeText(first, "GGG", 6)
+	require.Equal(t, "AAAACCGGG", readText(t, second))
+	file.writeText(second, "TTTTT", 0)
+	file.writeText(second, "T", 8)
+	require.Equal(t, "TTTTTCGGT", file.readRemotely())
+	require.Equal(t, "TTTTTCGGT", readText(t, first))
 }

@@ -102,6 +102,7 @@ func (s growthStep) rebaseCopy(ctx context.Context) error {
 		if s.copy.writer.GetStatus().Base.ID != s.base.ID {
 			return nil
 		}
+		s.detachOtherViews(ctx)
 		if err := s.copy.rebaseOnto(ctx, s.newest); err != nil {
 			return err
 		}
@@ -110,6 +111,26 @@ func (s growthStep) rebaseCopy(ctx context.Context) error {
 		s.view.growthDeadline = time.Time{}
 		return nil
 	})
+}
+
+// detachOtherViews moves the other coherent views of s.copy to a working copy of its base. Their last pages still have
+// the padding, so each needs a step of its own. The caller holds s.copy.mu.
+func (s growthStep) detachOtherViews(ctx context.Context) {
+	f, w := s.view.file, s.copy
+	isInOtherView := func(h *Handle) bool { return h.view != s.view && h.view.findGrowingCopyLocked() == w }
+	listHandles := func() []*Handle {
+		return slices.DeleteFunc(slices.Clone(f.handles), func(h *Handle) bool { return !isInOtherView(h) })
+	}
+	if len(evaluate(f, listHandles)) == 0 {
+		return
+	}
+	writer := w.writer.OpenBaseWriter(ctx)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	previous := w.moveToBaseCopyLocked(listHandles(), writer, w.base)
+	if f.lockingCopy == w && f.sharing.view != nil && f.sharing.view.mapping.copy == previous {
+		f.lockingCopy = previous
+	}
 }
 
 // growAfterEviction does nothing if the last page is in use. It needs neither the kernel's lock of the inode nor

@@ -17,7 +17,6 @@ func (w *workingCopy) recordGatewayEditorLocked(h *Handle, isRewrite bool) {
 	if !w.file.table.isGateway {
 		return
 	}
-	h.hasEdited = true
 	// The Close of a handle can arrive after the next client's write, but its Flush cannot.
 	isClosed := func(other *Handle) bool { return other != h && (other.isFlushed.Load() || other.isClosing.Load()) }
 	if isRewrite || slices.ContainsFunc(w.gatewayEditors, isClosed) {
@@ -30,8 +29,9 @@ func (w *workingCopy) recordGatewayEditorLocked(h *Handle, isRewrite bool) {
 }
 
 // listUnlockedSharersLocked returns the handles of a gateway that must keep their version if a save of w merges with
-// those of other clients.
-func (w *workingCopy) listUnlockedSharersLocked() []*Handle {
+// those of other clients. Unless that save is of locked ranges, all writable handles stay with w: a write to the
+// previous version could undo the save.
+func (w *workingCopy) listUnlockedSharersLocked(hasLockedRanges bool) []*Handle {
 	if !w.file.table.isGateway {
 		return nil
 	}
@@ -40,13 +40,16 @@ func (w *workingCopy) listUnlockedSharersLocked() []*Handle {
 		lockedHandles = append(lockedHandles, held.handles...)
 	}
 	return slices.DeleteFunc(slices.Clone(w.file.handles), func(h *Handle) bool {
-		return h.copy != w || slices.Contains(lockedHandles, h) || h.hasEdited && !w.hasLockLocked()
+		return h.copy != w || slices.Contains(lockedHandles, h) ||
+			h.IsWritable() && (!hasLockedRanges || !w.hasLockLocked())
 	})
 }
 
 // prepareGroupSplit precedes a save of w. finishLocked must follow recordSaveLocked or the failure. After a merge, it
 // gives the handles of listUnlockedSharersLocked a working copy of the previous version. The caller holds w.mu.
-func (w *workingCopy) prepareGroupSplit(ctx context.Context) (finishLocked func(*filedata.SaveResult)) {
+func (w *workingCopy) prepareGroupSplit(
+	ctx context.Context, hasLockedRanges bool,
+) (finishLocked func(*filedata.SaveResult)) {
 	f := w.file
 	if !f.table.isGateway {
 		return func(*filedata.SaveResult) {}
@@ -57,10 +60,7 @@ func (w *workingCopy) prepareGroupSplit(ctx context.Context) (finishLocked func(
 			writer.Close()
 			return
 		}
-		previous, handles := f.insertCopyLocked(writer, base, preparedOpen{}), w.listUnlockedSharersLocked()
-		defer previous.releaseLocked()
-		writer.MarkUsed()
-		w.replaceLocked(previous, func(h *Handle) bool { return slices.Contains(handles, h) })
+		w.moveToBaseCopyLocked(w.listUnlockedSharersLocked(hasLockedRanges), writer, base)
 	}
 }
 
