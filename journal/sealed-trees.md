@@ -11,7 +11,7 @@ same tree from one shard.
 | Question | Options | Choice |
 | --- | --- | --- |
 | How an unseal ends the kernel's cache | Notify each entry: needs the parent's lock, and the mount would have to remember absent names. Clone the tree and exchange the names, the first design: it must rebuild owners, times, hard links, history and quota, and ctimes and inode numbers change | **The same inodes, and a new kernel node for the root.** The root's entry is never cached, so its next LOOKUP cuts off everything below it |
-| What the cached entries still reach | A check of the ancestors at each request: a file has several paths. `ESTALE` only for the first attempt of a call: the mount cannot recognize the second reliably | **Nothing.** The nodes of an ended seal refuse opens and changes, and later LOOKUPs return new nodes |
+| What the cached entries still reach | A check of the ancestors at each request: a file has several paths. Nothing: built first, and it broke bind mounts of files and `/proc/self/exe` | **Only what a second path walk reaches.** The nodes of an ended seal refuse opens and changes, a file only at a thread's first attempt. Later LOOKUPs return new nodes |
 | Deletion | A transaction that detaches the root, and a walk that retires inodes | **`unseal`, then `rm`.** No further mechanism |
 | Where mounts read | Any replica without a lease: still three machines. The snapshot format: it has no inode numbers, link counts or ctimes | **A manifest in blocks**, in pages of 8 KiB. The root's inode record keeps it from garbage collection |
 | Which nodes serve it | A second file system with stateless nodes: it would repeat locks, holds, read-ahead and the retention of mounts, and a seal would break `getcwd` inside the tree | **The ordinary nodes**, with a pointer into the manifest |

@@ -31,6 +31,7 @@ func TestSealedTree(t *testing.T) {
 		testProcessInsideAnUnsealedTree,
 		testUnsealedTreeEnforcesNewModes,
 		testDescriptorsAfterAnUnseal,
+		testBoundFileOpensAfterAnUnseal,
 		testSealedDescriptorSeesAnImmediateAppend,
 		testUnsealDetachesNoMount,
 		testSealedTreeSurvivesGarbageCollection,
@@ -308,6 +309,30 @@ func testSealedDescriptorSeesAnImmediateAppend(t *testing.T, f fixture) {
 		})
 	}
 	knownbug.ExpectFailure(t, "kernels-9", isSizeStale, "fstat misses an append directly after an unseal")
+}
+
+func testBoundFileOpensAfterAnUnseal(t *testing.T, f fixture) {
+	requireRoot(t)
+	a, b := f.getPaths("tree")
+	runShell(t, f.a, `mkdir tree; echo old > tree/bound; echo old > tree/reopened`)
+	f.requireSealCommand(t, "seal", a)
+	runShell(t, b, `cat bound reopened`) // The kernel caches both entries.
+	boundPath := t.TempDir() + "/file"
+	require.NoError(t, os.WriteFile(boundPath, nil, 0o644))
+	require.NoError(t, unix.Mount(b+"/bound", boundPath, "", unix.MS_BIND, ""))
+	defer func() { assert.NoError(t, unix.Unmount(boundPath, unix.MNT_DETACH)) }()
+	paths := []string{boundPath, getDescriptorLink(openFile(t, b+"/reopened", unix.O_PATH))}
+	requireContents := func(expected string) {
+		for _, path := range paths {
+			require.NoError(t, unix.Access(path, unix.R_OK))
+			require.Equal(t, expected, loadFile(t, path))
+		}
+	}
+	requireContents("old\n")
+	f.requireSealCommand(t, "unseal", a)
+	requireContents("old\n")
+	runShell(t, a, `echo longer > bound; echo longer > reopened`)
+	requireContents("longer\n")
 }
 
 func testUnsealDetachesNoMount(t *testing.T, f fixture) {

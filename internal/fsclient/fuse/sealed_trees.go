@@ -21,7 +21,7 @@ import (
 
 // Below a sealed root, the kernel caches entries, absent names, attributes and listings without limit (N7). The mount
 // never recalls them. The root's own entry is not cached, and after an unseal its LOOKUP returns a new node, so no
-// later path walk reaches them. The old nodes answer ESTALE, except to their handles.
+// later path walk reaches them. The old nodes answer ESTALE, except to their handles and bind mounts.
 // See journal/sealed-trees.md.
 
 const sealedCacheTimeout = 10 * 365 * 24 * time.Hour
@@ -155,6 +155,24 @@ func (n *kernelNode) checkCachedPath(ctx context.Context) error {
 	return nil
 }
 
+// checkCachedPathOnce is checkCachedPath, except that it admits the repetition of a call for a file. The kernel sends a
+// LOOKUP for each component of that second path walk, and a directory of an ended seal refuses it. The repetition
+// therefore reaches n only through a bind mount or a link in /proc, which need no permission on its ancestors.
+func (fs *fileSystem) checkCachedPathOnce(ctx *requestContext, n *kernelNode) error {
+	err := n.checkCachedPath(ctx)
+	if n.view == nil || !errors.Is(err, syscall.ESTALE) {
+		return err
+	}
+	state := fs.threads.get(ctx.thread)
+	if state.unsealedNode == n.id {
+		state.unsealedNode, err = 0, nil
+	} else {
+		state.unsealedNode = n.id
+	}
+	fs.threads.set(ctx.thread, state)
+	return err
+}
+
 // retireUnsealedNodes keeps a LOOKUP of the file number from returning a node that checkCachedPath refuses.
 func (fs *fileSystem) retireUnsealedNodes(ctx context.Context, number ids.Inode) error {
 	if !fs.hasSealedNodes.Load() {
@@ -198,19 +216,22 @@ func (fs *fileSystem) checkSealedCreate(ctx context.Context, header *fuse.InHead
 	return fs.checkSealedDirectory(ctx, header, parent, namespacepb.AccessWrite)
 }
 
-// openSealedFile serves an OPEN, which has usually had no LOOKUP, if n has a seal.
+// openSealedFile serves an OPEN, which has usually had no LOOKUP, if the seal of n holds or its path is stale.
 func (fs *fileSystem) openSealedFile(
-	ctx context.Context, input *fuse.OpenIn, n *kernelNode, out *fuse.OpenOut,
+	ctx *requestContext, input *fuse.OpenIn, n *kernelNode, out *fuse.OpenOut,
 ) (_ fuse.Status, isAnswered bool) {
 	if n.sealed.Load() == nil {
 		return fuse.OK, false
 	}
 	epoch := fs.client.Session.GetEpoch()
-	if err := n.checkCachedPath(ctx); err != nil {
+	if err := fs.checkCachedPathOnce(ctx, n); err != nil {
 		if errors.Is(err, syscall.ESTALE) { // The kernel repeats the path walk with a LOOKUP for each component.
 			fs.finishPathWalk(threadID(input.Pid), getNodeRequest(int(input.Flags)))
 		}
 		return fs.toStatus(err), true
+	}
+	if n.findSealedState(ctx) == nil {
+		return fuse.OK, false
 	}
 	return fs.openNode(ctx, &input.InHeader, n, openfile.OpenRequest{
 		Actor: openfile.Actor{Thread: threadID(input.Pid)}, Flags: int(input.Flags),

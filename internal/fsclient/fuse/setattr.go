@@ -18,7 +18,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	defer ctx.finish()
 	handleID, hasHandle := input.GetFh()
 	if err == nil && !hasHandle {
-		err = n.checkCachedPath(ctx)
+		err = fs.checkCachedPathOnce(ctx, n)
 	}
 	if err != nil {
 		return fs.toStatus(err)
