@@ -28,6 +28,9 @@ func (node *Node) addFragmentMasks(hash block.Hash, verify bool, replica *storag
 		case info.Corrupt:
 			replica.CorruptFragmentMask |= bit
 		case verifyErr == nil:
+			if replica.FragmentMask == 0 || uint64(info.Stamp) < replica.FragmentStamp {
+				replica.FragmentStamp = uint64(info.Stamp)
+			}
 			replica.FragmentMask |= bit
 		case !fserr.Is(verifyErr, fserr.NotFound):
 			return verifyErr

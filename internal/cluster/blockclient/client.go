@@ -75,6 +75,8 @@ type Client struct {
 	uploads, downloads         *transferWindow
 	// saturationTime is when an operation older than saturationDelay last progressed, or nil.
 	saturationTime atomic.Pointer[time.Time]
+	// maxWriteEpoch is the highest epoch that Put or Stamp has received, or 0.
+	maxWriteEpoch atomic.Uint64
 }
 
 // New returns a client. It has no background work and needs no Close.
@@ -101,6 +103,7 @@ func New(options Options) *Client {
 // least epoch. It fails with the kind NoSpace if too few candidates have space,
 // and does not reference data after it returns.
 func (c *Client) Put(ctx context.Context, hash block.Hash, data []byte, epoch ids.Epoch) error {
+	c.recordWriteEpoch(epoch)
 	_, err := c.runQuorum(ctx, operation{
 		name:          "put",
 		hash:          hash,
@@ -130,6 +133,7 @@ func (c *Client) Put(ctx context.Context, hash block.Hash, data []byte, epoch id
 // with epoch. It transfers the bytes only if neither three candidates nor a
 // stripe have them, and fails like Get if the block no longer exists.
 func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error {
+	c.recordWriteEpoch(epoch)
 	_, err := c.runQuorum(ctx, operation{
 		name:          "stamp",
 		hash:          hash,

@@ -1,13 +1,16 @@
 package blockclient
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
@@ -20,13 +23,32 @@ const (
 )
 
 // CheckCopies reports for each of hashes whether three candidates show a copy now, or ten owners their fragments.
-// It reads only their indexes.
+// It reads only their indexes. A put leaves an existing stripe to the sweep, so a fragment counts only if its stamp
+// covers every Put and Stamp of this client.
 func (c *Client) CheckCopies(ctx context.Context, hashes []block.Hash) (hasCopies []bool) {
+	return c.checkRecords(ctx, hashes, cmp.Or(c.maxWriteEpoch.Load(), math.MaxUint64))
+}
+
+// IsStored is like CheckCopies, but counts fragments with any stamp. The caller must Stamp the block before its use.
+func (c *Client) IsStored(ctx context.Context, hash block.Hash) bool {
+	return c.checkRecords(ctx, []block.Hash{hash}, 0)[0]
+}
+
+func (c *Client) recordWriteEpoch(epoch ids.Epoch) {
+	for known := c.maxWriteEpoch.Load(); known < uint64(epoch); known = c.maxWriteEpoch.Load() {
+		c.maxWriteEpoch.CompareAndSwap(known, uint64(epoch))
+	}
+}
+
+func (c *Client) checkRecords(ctx context.Context, hashes []block.Hash, minFragmentStamp uint64) (hasCopies []bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	clusterMap, records := c.options.Maps.GetMap(), make([]foundRecords, len(hashes))
 	var completeCount atomic.Int64
 	recordReplica := func(index int, node *placement.Node, replica *storagepb.Replica) {
+		if replica.FragmentStamp < minFragmentStamp {
+			replica.FragmentMask = 0
+		}
 		found := &records[index]
 		if found.addReplica(clusterMap, hashes[index], node, replica) && !found.isSafe.Swap(true) &&
 			completeCount.Add(1) == int64(len(hashes)) {

@@ -10,6 +10,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
+const fakeFragmentStamp = 5
+
 // check serves a request for one block.
 func (n *fakeNode) check(ctx context.Context, request *storagepb.CheckRequest) (*storagepb.CheckResponse, error) {
 	if err := n.runFault(ctx); err != nil {
@@ -17,7 +19,7 @@ func (n *fakeNode) check(ctx context.Context, request *storagepb.CheckRequest) (
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	replica := &storagepb.Replica{FragmentMask: n.fragmentMask}
+	replica := &storagepb.Replica{FragmentMask: n.fragmentMask, FragmentStamp: fakeFragmentStamp}
 	if n.blocks[block.Hash(request.Hashes)] != nil {
 		replica.State = storagepb.ReplicaState_REPLICA_STATE_PRESENT
 	}

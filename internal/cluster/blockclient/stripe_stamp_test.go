@@ -7,6 +7,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
@@ -32,8 +33,22 @@ func TestB1CheckCountsTenFragmentsAsThreeCopies(t *testing.T) {
 	_, whole := makeBlock(1, fragment.MinBlockLength)
 	for _, fragmentCount := range []int{9, 10, 11} {
 		cluster := startStripeCluster(t, version.Format8, whole.Hash, fragmentCount)
+		require.NoError(t, cluster.client.Stamp(t.Context(), whole.Hash, whole.Length, fakeFragmentStamp))
 		require.Equal(t, []bool{fragmentCount >= 10}, cluster.client.CheckCopies(t.Context(), []block.Hash{whole.Hash}),
 			"fragmentCount=%d", fragmentCount)
+	}
+}
+
+// No node has a copy of the block whole, as after the loss of an upload.
+func TestB1CheckIgnoresStripeThatIsOlderThanThePuts(t *testing.T) {
+	_, whole := makeBlock(1, fragment.MinBlockLength)
+	cluster := startStripeCluster(t, version.Format8, whole.Hash, fragment.Count)
+	data, other := makeBlock(2, 100)
+	for _, epoch := range []ids.Epoch{fakeFragmentStamp, fakeFragmentStamp + 1} {
+		require.NoError(t, cluster.client.Put(t.Context(), other.Hash, data, epoch))
+		require.Equal(t, []bool{epoch == fakeFragmentStamp},
+			cluster.client.CheckCopies(t.Context(), []block.Hash{whole.Hash}), "epoch=%d", epoch)
+		require.True(t, cluster.client.IsStored(t.Context(), whole.Hash))
 	}
 }
 

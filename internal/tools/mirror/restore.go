@@ -105,7 +105,7 @@ func restoreTree(
 		permits <- struct{}{}
 		defer func() { <-permits }()
 		defer stored.addBlock(length)
-		if length >= minResumedBlockBytes && blocks.CheckCopies(ctx, []block.Hash{hash})[0] &&
+		if length >= minResumedBlockBytes && blocks.IsStored(ctx, hash) &&
 			blocks.Stamp(ctx, hash, length, epoch) == nil {
 			return nil
 		}

@@ -1006,8 +1006,10 @@ type Replica struct {
 	// The other fields describe only a full copy.
 	FragmentMask        uint32 `protobuf:"varint,16,opt,name=fragment_mask,json=fragmentMask,proto3" json:"fragment_mask,omitempty"`
 	CorruptFragmentMask uint32 `protobuf:"varint,17,opt,name=corrupt_fragment_mask,json=corruptFragmentMask,proto3" json:"corrupt_fragment_mask,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From format 8: the lowest stamp of the fragments in fragment_mask.
+	FragmentStamp uint64 `protobuf:"varint,18,opt,name=fragment_stamp,json=fragmentStamp,proto3" json:"fragment_stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -1071,6 +1073,13 @@ func (x *Replica) GetFragmentMask() uint32 {
 func (x *Replica) GetCorruptFragmentMask() uint32 {
 	if x != nil {
 		return x.CorruptFragmentMask
+	}
+	return 0
+}
+
+func (x *Replica) GetFragmentStamp() uint64 {
+	if x != nil {
+		return x.FragmentStamp
 	}
 	return 0
 }
@@ -1224,13 +1233,14 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\"D\n" +
 	"\rCheckResponse\x123\n" +
-	"\breplicas\x18\x01 \x03(\v2\x17.vulcan.storage.ReplicaR\breplicas\"\xc4\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2\x17.vulcan.storage.ReplicaR\breplicas\"\xeb\x01\n" +
 	"\aReplica\x122\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1c.vulcan.storage.ReplicaStateR\x05state\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x04R\x05stamp\x12#\n" +
 	"\rfragment_mask\x18\x10 \x01(\rR\ffragmentMask\x122\n" +
-	"\x15corrupt_fragment_mask\x18\x11 \x01(\rR\x13corruptFragmentMask\"*\n" +
+	"\x15corrupt_fragment_mask\x18\x11 \x01(\rR\x13corruptFragmentMask\x12%\n" +
+	"\x0efragment_stamp\x18\x12 \x01(\x04R\rfragmentStamp\"*\n" +
 	"\x14ReportCorruptRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"\x17\n" +
 	"\x15ReportCorruptResponse*^\n" +

@@ -362,6 +362,7 @@ func (m *Replica) CloneVT() *Replica {
 	r.Stamp = m.Stamp
 	r.FragmentMask = m.FragmentMask
 	r.CorruptFragmentMask = m.CorruptFragmentMask
+	r.FragmentStamp = m.FragmentStamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -822,6 +823,9 @@ func (this *Replica) EqualVT(that *Replica) bool {
 		return false
 	}
 	if this.CorruptFragmentMask != that.CorruptFragmentMask {
+		return false
+	}
+	if this.FragmentStamp != that.FragmentStamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1712,6 +1716,13 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FragmentStamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentStamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.CorruptFragmentMask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CorruptFragmentMask))
 		i--
@@ -2129,6 +2140,9 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if m.CorruptFragmentMask != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CorruptFragmentMask))
+	}
+	if m.FragmentStamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FragmentStamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4080,6 +4094,25 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CorruptFragmentMask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentStamp", wireType)
+			}
+			m.FragmentStamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentStamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
