@@ -141,8 +141,8 @@ func requestColdCycle(ctx context.Context, client *controlclient.Client, status 
 		return max(status.Cycle.GetEpoch(), 1), nil
 	}
 	_, err := controlclient.Call(ctx, client, controlpb.RunGC, &controlpb.RunGCRequest{Horizon: status.Epoch + 1})
-	if fserr.Is(err, fserr.Denied) {
-		err = nil // Only an administrator can request a cycle. Other callers wait for an automatic one.
+	if fserr.Is(err, fserr.Denied) || fserr.Is(err, fserr.Conflict) {
+		err = nil // The caller is no administrator, or sweeps are suspended. It waits for an automatic cycle.
 	}
 	return status.Epoch + 1, err
 }
