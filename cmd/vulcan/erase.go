@@ -110,7 +110,11 @@ func (o *eraseOptions) runErasure(
 		if o.isDryRun {
 			return err
 		}
-		return errors.Join(fmt.Errorf("nothing was erased, because of %s",
+		outcome := "nothing was erased"
+		if o.resumedPath != "" {
+			outcome = "the erasure cannot continue" // An earlier run may have deleted the files.
+		}
+		return errors.Join(fmt.Errorf("%s, because of %s", outcome,
 			english.Plural(len(receipt.Holders), "other holder", "")), err)
 	}
 	if !o.isConfirmed {

@@ -125,6 +125,9 @@ func (e *Erasure) listHashes() []block.Hash {
 // Run erases the files, after a ListHolders that found none. It writes the receipt before each step that
 // loses what a later one needs. A nil error does not imply that the receipt is complete.
 func (e *Erasure) Run(ctx context.Context, receiptPath string) error {
+	if err := e.checkSweepsEnabled(ctx); err != nil {
+		return err
+	}
 	e.Receipt.IsComplete, e.Receipt.EndTime = false, time.Time{}
 	steps := []func(context.Context) error{
 		func(context.Context) error { return e.removePending() },
@@ -141,6 +144,16 @@ func (e *Erasure) Run(ctx context.Context, receiptPath string) error {
 	hasProblem := slices.ContainsFunc(e.Receipt.Outcomes, func(outcome Outcome) bool { return outcome.Problem != "" })
 	e.Receipt.IsComplete, e.Receipt.EndTime = !hasProblem && len(e.Receipt.Holders) == 0, e.getTime()
 	return e.Receipt.writeFile(receiptPath)
+}
+
+// checkSweepsEnabled fails if garbage collection would be refused, after the files and their history are deleted.
+func (e *Erasure) checkSweepsEnabled(ctx context.Context) error {
+	clusterMap, err := e.core.Control.RefreshMap(ctx)
+	if err == nil && clusterMap.Record().IsSweepSuspended {
+		return errors.New("an erasure needs GC, which is suspended after a declared loss; " +
+			"see 'vulcan status', and repeat this command after 'vulcan gc resume'")
+	}
+	return err
 }
 
 // checkNoSplit fails if a split may have copied names to a shard that was not purged.
