@@ -45,7 +45,10 @@ func (pass *Pass) stampFragments(ctx context.Context, tasks []*task) []*task {
 	// The query finds the owners that do not answer, and saves rereading a stripe that the caller will copy.
 	pass.offerFragments(ctx, tasks, actionQuery, nil)
 	tasks = selectTasks(tasks, func(t *task) bool { return pass.isStampSafe(t, pass.isReachable) })
-	pass.offerFragments(ctx, tasks, actionReread, nil)
+	// An owner with a hung disk answers the query from its index, and the stripe may be safe without that owner.
+	rereadCtx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	pass.offerFragments(rereadCtx, tasks, actionReread, nil)
 
 	// After a change of the map, some fragments are still on their previous owners.
 	incomplete := selectTasks(tasks, func(t *task) bool {

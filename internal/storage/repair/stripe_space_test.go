@@ -1,10 +1,13 @@
 package repair
 
 import (
+	"context"
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -154,4 +157,25 @@ func TestConversionUsesTheReserveOfFullNodes(t *testing.T) {
 	}
 	cluster.convertAll()
 	cluster.requireRecords(0, 11)
+}
+
+func TestStampOfStripeDoesNotWaitForHungReread(t *testing.T) {
+	cluster := newCodingCluster(t, 12)
+	cluster.convertAll()
+	holder := cluster.getCopyOwners()[0]
+	stripe := cluster.getStripe()
+	hungNode := stripe[(slices.Index(stripe, holder)+1)%len(stripe)]
+	// The caller's timeout is that of a client.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var callCount atomic.Int32
+	hungNode.onCall.Store(new(func(context.Context) {
+		if callCount.Add(1) > 1 { // The first call is the query.
+			<-ctx.Done()
+		}
+	}))
+	isStamped := []bool{false}
+	holder.coder.StampStripes(ctx, []block.Hash{coldBlock.Hash}, youngStamp, isStamped)
+	require.NoError(t, ctx.Err())
+	require.True(t, isStamped[0])
 }
