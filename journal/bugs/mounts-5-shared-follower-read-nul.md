@@ -22,7 +22,8 @@ One more `Writer` for each such view, without I/O.
 
 ## Test
 
-`TestSharedDirectories/SharedFileGrowsInTwoViewsOfOneCopy`.
+`TestGrowthWaitsForTheLastPageOfEachView`. A first test with real mounts and sequential calls passed without the fix: the other view's pages
+are invalidated directly after the move, so only a concurrent read gets the padding.
 
 ## Other options
 

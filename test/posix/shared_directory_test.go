@@ -2,7 +2,6 @@ package posix
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -29,7 +28,6 @@ func TestSharedDirectories(t *testing.T) {
 		testSharedFileKeepsWholeVersionsOnOtherMounts,
 		testSharedFileGrowsOnOtherMounts,
 		testSharedFileGrowsBesideSeeks,
-		testSharedFileGrowsInTwoViewsOfOneCopy,
 		testSharedRewriteIsNotSavedByALateRelease,
 		testSharedFileMovesOnlyLockingReaders,
 		testSharedFileStaysSharedWhileOpen,
@@ -148,36 +146,6 @@ func testSharedFileGrowsOnOtherMounts(t *testing.T, f fixture) {
 		content += strings.Repeat("x", length)
 	}
 	requireSameBytes(t, content, readWholeFile(t, reader))
-}
-
-// The reopen of an O_PATH descriptor uses an outdated view, which then takes the working copy of the current one.
-func testSharedFileGrowsInTwoViewsOfOneCopy(t *testing.T, f fixture) {
-	f.markShared(t)
-	a, b := f.getPaths("log")
-	saveFile(t, a, "old")
-	outdated := openFile(t, b, os.O_RDONLY)
-	reference := openFile(t, fmt.Sprint("/proc/self/fd/", outdated.Fd()), unix.O_PATH)
-	content := "head"
-	saveFile(t, a, content)
-	first := openFile(t, b, os.O_RDONLY)
-	require.NoError(t, outdated.Close())
-	var second *os.File
-	waitUntil(t, "the RELEASE has ended the outdated version", func() bool {
-		var err error
-		second, err = os.Open(fmt.Sprint("/proc/self/fd/", reference.Fd()))
-		if errors.Is(err, unix.ESTALE) {
-			return false
-		}
-		require.NoError(t, err)
-		return true
-	})
-	defer second.Close()
-	for range repetitionCount {
-		require.Equal(t, content, readWholeFile(t, first))
-		require.Equal(t, content, readWholeFile(t, second))
-		appendToFile(t, a, "line")
-		content += "line"
-	}
 }
 
 // A mapped last page needs a write under the kernel's lock of the inode, which each SEEK_END holds too.
