@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,13 +12,22 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 // Both forms take about 40% of the space of nodes with unequal capacities.
 func TestRackOutageFailsNoCallWithCopiesOrStripes(t *testing.T) {
-	for name, recordCount := range map[string]int{"copies": placement.CopyCount, "stripes": fragment.Count} {
+	for name, test := range map[string]struct {
+		recordCount, cloneCount int
+		fillsCluster            bool
+	}{
+		"copies": {recordCount: placement.CopyCount, cloneCount: 50},
+		// The clone of a stripe that lacks a rack needs three copies, like a new file.
+		"stripes":               {recordCount: fragment.Count, cloneCount: 5},
+		"clones of all stripes": {recordCount: fragment.Count, cloneCount: 110, fillsCluster: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			assignRack, nodeCount := localcluster.AssignRacks(4), 0
 			cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: 12, Configure: func(
@@ -35,7 +46,7 @@ func TestRackOutageFailsNoCallWithCopiesOrStripes(t *testing.T) {
 				}
 			}
 			addFiles(50)
-			if recordCount == fragment.Count {
+			if test.recordCount == fragment.Count {
 				f.RequireCommand("coding", "enable", "--accept-one-domain", "--after", "0s")
 				for range 2 {
 					f.RequireCommand("coding", "status", "--wait", "3m")
@@ -43,7 +54,7 @@ func TestRackOutageFailsNoCallWithCopiesOrStripes(t *testing.T) {
 				}
 				f.RequireCommand("coding", "status", "--wait", "3m")
 			}
-			f.waitForRecords(recordCount, f.nodes...)
+			f.waitForRecords(test.recordCount, f.nodes...)
 
 			// A forced removal takes the weight away like the out timeout, which a loaded machine would also trigger.
 			rack := []localcluster.Node{f.nodes[0], f.nodes[4], f.nodes[8]}
@@ -51,11 +62,16 @@ func TestRackOutageFailsNoCallWithCopiesOrStripes(t *testing.T) {
 			for _, node := range rack {
 				f.RequireCommand("node", "remove", node.Name, "--force")
 			}
-			// The clone of a stripe that lacks a rack needs three copies, like a new file.
-			for index, file := range f.files[:5] {
-				_, err := f.client.Clone(t.Context(), getFilePath(file), fmt.Sprint("/copy", index))
-				require.NoError(t, err)
+			var err error
+			for index := 0; index < test.cloneCount && err == nil; index++ {
+				_, err = f.client.Clone(t.Context(), getFilePath(f.files[index]), fmt.Sprint("/copy", index))
 			}
+			if test.fillsCluster {
+				knownbug.ExpectFailure(t, "coding-3", errors.Is(err, syscall.ENOSPC), "clones fill the cluster")
+				f.requireFiles()
+				return
+			}
+			require.NoError(t, err)
 			addFiles(5)
 			f.requireFiles()
 			for _, node := range rack {
