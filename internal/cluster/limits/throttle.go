@@ -84,7 +84,7 @@ func NewThrottle(options ThrottleOptions) *Throttle {
 type creditKey struct{}
 
 // WithCredit returns a context whose calls and transfers are charged, but do not wait. It is for work that other users
-// or the exit of a killed process depend on. The user's later work waits for the debt.
+// depend on. The user's later work waits for the debt.
 func WithCredit(ctx context.Context) context.Context {
 	return context.WithValue(ctx, creditKey{}, true)
 }

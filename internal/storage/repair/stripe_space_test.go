@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
-	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -77,8 +76,7 @@ func TestShortStripeBuildsOnlyNeededFragmentsWithoutSpareSpace(t *testing.T) {
 	cluster.takeNodesOut(cluster.getStripe()[:2]...)
 	cluster.runLivePasses()
 	_, neededCount := cluster.runLivePasses()
-	// Nine fragments remain, and the tenth index needs a chain of five moves between the new owners.
-	require.LessOrEqual(t, neededCount, fragment.Count-2+5)
+	require.LessOrEqual(t, neededCount, 14, "nine fragments remain, and five owners build theirs")
 	cluster.requireTolerance(2, cluster.nodes)
 	cluster.setUsedPercent(50)
 	_, completeCount := cluster.runLivePasses()

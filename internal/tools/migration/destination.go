@@ -100,7 +100,11 @@ func (c *copier) removeLeftovers(ctx context.Context, to directory) {
 			!namespacepb.IsTemporaryName([]byte(name)) {
 			return
 		}
-		if found, err := describe(); err == nil && (isLink || found.changeNs < c.startTime.UnixNano()) {
+		found, err := describe()
+		if err != nil || !isLink && found.changeNs >= c.startTime.UnixNano() {
+			return
+		}
+		if local, isLocal := to.(localDirectory); isLink || !isLocal || !found.isRegular() || !local.mayBeInUse(name) {
 			_ = to.removeEntry(ctx, name, false) // Another run may have removed it.
 		}
 	})

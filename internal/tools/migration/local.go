@@ -239,10 +239,22 @@ func (d localDirectory) writeFile(name string, size int64, fill func(io.WriterAt
 		return os.NewSyscallError("create", err)
 	}
 	file := os.NewFile(uintptr(descriptor), name)
+	_ = unix.Flock(descriptor, unix.LOCK_EX) // For mayBeInUse. The copy also works on a file system without locks.
 	if err = fill(file); err == nil {
 		err = cmp.Or(file.Truncate(size), file.Sync())
 	}
 	return cmp.Or(err, file.Close())
+}
+
+// mayBeInUse reports whether another run may still be in writeFile for the regular file name.
+func (d localDirectory) mayBeInUse(name string) bool {
+	const flags = unix.O_RDONLY | unix.O_NOFOLLOW | unix.O_NONBLOCK | unix.O_CLOEXEC
+	descriptor, err := unix.Openat(d.getDescriptor(), name, flags, 0)
+	if err != nil {
+		return true
+	}
+	defer func() { _ = unix.Close(descriptor) }()
+	return errors.Is(unix.Flock(descriptor, unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
 
 func (d localDirectory) setAttributes(_ context.Context, present, expected attributes) error {
