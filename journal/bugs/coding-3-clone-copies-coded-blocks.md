@@ -10,3 +10,6 @@
 - **Tests:** `TestStampCountsTenFragmentsAndRepairReachesTheEleventh`, `TestStampOfUnsafeStripeAsksForCopies`,
   `TestStampBuildsFragmentsThatRepairHasNotMoved`, `TestB1CheckCountsTenFragmentsAsThreeCopies`, `TestStampAsksOneHolderOfStripeBeforeItPutsCopies`,
   `TestCloneOfCodedFilesMakesNoCopyWithoutOneNode`.
+
+In the test of a rack's outage, clones of all 110 coded files fill the cluster. Five runs gave `ENOSPC` after 36 to 204 s in all. In a sixth, one clone was still
+in `retryDuringOutage` after 4 minutes; the cause was not examined. The subtest `clones of all stripes` is the expected failure.

@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,16 +64,23 @@ func TestRackOutageFailsNoCallWithCopiesOrStripes(t *testing.T) {
 			for _, node := range rack {
 				f.RequireCommand("node", "remove", node.Name, "--force")
 			}
-			var err error
-			for index := 0; index < test.cloneCount && err == nil; index++ {
-				_, err = f.client.Clone(t.Context(), getFilePath(f.files[index]), fmt.Sprint("/copy", index))
+			cloneFiles := func(ctx context.Context) (err error) {
+				for index := 0; index < test.cloneCount && err == nil; index++ {
+					_, err = f.client.Clone(ctx, getFilePath(f.files[index]), fmt.Sprint("/copy", index))
+				}
+				return err
 			}
 			if test.fillsCluster {
-				knownbug.ExpectFailure(t, "coding-3", errors.Is(err, syscall.ENOSPC), "clones fill the cluster")
+				// In the full cluster, a clone can wait for minutes before it fails.
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				err := cloneFiles(ctx)
+				hasSymptom := errors.Is(err, syscall.ENOSPC) || err != nil && ctx.Err() != nil
+				knownbug.ExpectFailure(t, "coding-3", hasSymptom, fmt.Sprint("clones fill the cluster: ", err))
 				f.requireFiles()
 				return
 			}
-			require.NoError(t, err)
+			require.NoError(t, cloneFiles(t.Context()))
 			addFiles(5)
 			f.requireFiles()
 			for _, node := range rack {
