@@ -56,6 +56,7 @@ func newConnection(
 	if c.socket, err = newSocket(tcpConnection); err != nil {
 		return nil, err
 	}
+	delayAcknowledgements(c.socket.raw)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	c.tls = wrap(c.socket, config)

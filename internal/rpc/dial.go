@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
@@ -38,8 +39,13 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	if _, parseErr := netip.ParseAddr(host); parseErr != nil && host != "" {
 		ipAddresses, err = lookUpHost(ctx, host, dialer.DialContext)
 	}
+	hostDialer := dialer // A lookup may still use dialer.
+	hostDialer.Control = func(_, _ string, raw syscall.RawConn) error {
+		delayAcknowledgements(raw)
+		return nil
+	}
 	for _, ipAddress := range ipAddresses {
-		connection, dialErr := dialer.DialContext(ctx, network, net.JoinHostPort(ipAddress, port))
+		connection, dialErr := hostDialer.DialContext(ctx, network, net.JoinHostPort(ipAddress, port))
 		if dialErr == nil {
 			return connection, nil
 		}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -113,6 +114,11 @@ func (s *Server) Serve(listener net.Listener) {
 		listener.Close()
 	})
 	defer listener.Close()
+	if socket, isSocket := listener.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			delayAcknowledgements(raw)
+		}
+	}
 	for s.ctx.Err() == nil {
 		accepted, err := listener.Accept()
 		switch {
