@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,10 +19,16 @@ const (
 	linkCheckInterval   = 4 * time.Millisecond
 	// After sideDialDelay of large transfers on a connection, small calls are likely to need its side route.
 	sideDialDelay = 200 * time.Millisecond
+	// That is not so if the pool has more than maxRoutesPerBusyConnection routes for each connection with a large
+	// transfer. The dial would then only add a handshake to the load of a slow node.
+	maxRoutesPerBusyConnection = 32
 )
 
 // linkCheckState belongs to a connection. The pool's mutex guards it.
 type linkCheckState struct {
+	// isListed is set while the connection is in the pool's acquired list.
+	isListed bool
+	route    route
 	// seenBytes is the length of the outgoing stream at the last check.
 	seenBytes uint64
 	// busyTime is when the connection began to have large transfers, or when it last had its side route dialed.
@@ -45,30 +52,41 @@ func (p *Pool) watchBusyLink() {
 func (p *Pool) checkBusyLink() (unanswered []*clientConnection, isBusy bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := time.Now()
-	var busyRoutes []route
-	for current, connections := range p.mu.connections {
-		for _, c := range connections {
-			switch {
-			case c.largeTransferCount.Load() > 0:
-				if isBusy = true; current.side == (transfer{}) && now.Sub(c.linkCheck.busyTime) >= sideDialDelay {
-					c.linkCheck.busyTime, busyRoutes = now, append(busyRoutes, current)
-				}
-			case c.userCount.Load() > 0 && c.isEstablished():
-				writtenBytes := c.socket.writtenBytes.Load()
-				if writtenBytes == c.linkCheck.seenBytes && writtenBytes > c.sentBytes.Load() {
-					unanswered = append(unanswered, c)
-				}
-				c.linkCheck.seenBytes = writtenBytes
+	p.pruneAcquiredLocked()
+	var busy []*clientConnection
+	for _, c := range p.mu.acquired {
+		if c.largeTransferCount.Load() > 0 {
+			busy = append(busy, c)
+		} else if c.isEstablished() {
+			writtenBytes := c.socket.writtenBytes.Load()
+			if writtenBytes == c.linkCheck.seenBytes && writtenBytes > c.sentBytes.Load() {
+				unanswered = append(unanswered, c)
 			}
+			c.linkCheck.seenBytes = writtenBytes
 		}
 	}
-	for _, side := range busyRoutes {
-		side.side = transfer{isSmall: true}
-		p.chooseConnectionLocked(side).release()
+	if len(busy)*maxRoutesPerBusyConnection >= len(p.mu.connections) {
+		p.dialSideRoutesLocked(busy)
 	}
-	p.mu.isWatchingLink = isBusy
-	return unanswered, isBusy
+	p.mu.isWatchingLink = len(busy) > 0
+	return unanswered, p.mu.isWatchingLink
+}
+
+// pruneAcquiredLocked keeps the cost of a check independent of the number of idle connections.
+func (p *Pool) pruneAcquiredLocked() {
+	p.mu.acquired = slices.DeleteFunc(p.mu.acquired, func(c *clientConnection) bool {
+		c.linkCheck.isListed = c.userCount.Load() > 0
+		return !c.linkCheck.isListed
+	})
+}
+
+func (p *Pool) dialSideRoutesLocked(busy []*clientConnection) {
+	for _, c := range busy {
+		if side := c.linkCheck.route; side.side == (transfer{}) && time.Since(c.linkCheck.busyTime) >= sideDialDelay {
+			c.linkCheck.busyTime, side.side = time.Now(), transfer{isSmall: true}
+			p.chooseConnectionLocked(side).release()
+		}
+	}
 }
 
 // pushUnsentBytes makes the kernel transmit what it has not sent yet. Setting TCP_NODELAY does that.

@@ -38,7 +38,9 @@ type Pool struct {
 
 	mu struct {
 		sync.Mutex
-		connections    map[route][]*clientConnection
+		connections map[route][]*clientConnection
+		// acquired has every connection with a user, and others until pruneAcquiredLocked.
+		acquired       []*clientConnection
 		isWatchingLink bool
 	}
 }
@@ -133,6 +135,10 @@ func (p *Pool) chooseConnectionLocked(route route) *clientConnection {
 	}
 	chosen.userCount.Add(1)
 	chosen.unusedTime = 0
+	if !chosen.linkCheck.isListed {
+		chosen.linkCheck.isListed, chosen.linkCheck.route = true, route
+		p.mu.acquired = append(p.mu.acquired, chosen)
+	}
 	return chosen
 }
 

@@ -34,6 +34,7 @@ func (p *Pool) runSweeps() {
 func (p *Pool) sweepConnections() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.pruneAcquiredLocked()
 	for route, connections := range p.mu.connections {
 		first := connections[0]
 		p.deleteConnectionsLocked(route, func(c *clientConnection) bool {
