@@ -25,6 +25,7 @@ func (e *environment) Send(address string, envelope *multiraftpb.Envelope) {
 		s = newSender((*Host)(e), address)
 		e.senders[address] = s
 	}
+	e.metrics.sentEnvelopes.Inc()
 	if s.enqueue(envelope) {
 		e.effects.claimedSenders = append(e.effects.claimedSenders, s)
 	}

@@ -116,9 +116,11 @@ func (group *Group) Propose(ctx context.Context, command []byte) (any, error) {
 // leader's in-memory state.
 func (group *Group) ProposeInTerm(ctx context.Context, term uint64, command []byte) (any, error) {
 	group.requestCount.Add(1)
+	start := time.Now()
 	result := group.host.runRequest(ctx, func(w core.Waiter) {
 		group.host.batcher.addProposal(group.id, term, command, w)
 	})
+	group.host.metrics.proposalSeconds.Observe(time.Since(start).Seconds())
 	return result.value, result.err
 }
 

@@ -129,7 +129,11 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 	host.workers.Go(host.executor.runHandoffs)
 	host.workers.Go(host.failRequestsAtStop)
 	host.executor.submit(host.node.Tick)
-	multiraftpb.Deliver.Handle(endpoint.Server, func(_ context.Context, envelope *multiraftpb.Envelope) {
+	multiraftpb.Deliver.Handle(endpoint.Server, func(ctx context.Context, envelope *multiraftpb.Envelope) {
+		// The node with the lower address dials. An echo shows that it receives the envelopes for that address.
+		if envelope.Address < host.options.Address {
+			host.pool.UpdateReturnPath(ctx, envelope.Address, envelope.EchoTick != 0)
+		}
 		host.executor.submitOrDrop(func() { host.node.Receive(envelope) })
 	})
 	multiraftpb.SendSnapshotPage.Handle(endpoint.Server, host.snapshots.receivePage)

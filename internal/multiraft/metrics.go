@@ -7,6 +7,8 @@ import (
 
 type metrics struct {
 	logAppendSeconds prometheus.Histogram
+	proposalSeconds  prometheus.Histogram
+	sentEnvelopes    prometheus.Counter
 	appliedCommands  prometheus.Counter
 	electionsWon     prometheus.Counter
 	droppedEnvelopes prometheus.Counter
@@ -54,6 +56,11 @@ func newMetrics(host *Host) *metrics {
 			Name: prefix + "log_append_seconds", Help: "Time to write and sync one record of the shared log.",
 			Buckets: prometheus.ExponentialBuckets(100e-6, 2, 15),
 		}),
+		proposalSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "proposal_seconds", Help: "Time from a proposal until its leader has applied it.",
+			Buckets: prometheus.ExponentialBuckets(250e-6, 2, 15),
+		}),
+		sentEnvelopes:   newCounter("sent_envelopes_total", "Envelopes queued for peers."),
 		appliedCommands: newCounter("applied_commands_total", "Commands applied, as leader or follower."),
 		electionsWon:    newCounter("elections_won_total", "Terms in which this node began to serve a group."),
 		droppedEnvelopes: newCounter("dropped_envelopes_total",

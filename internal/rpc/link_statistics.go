@@ -26,21 +26,28 @@ func (p *Pool) TakeLinkStatistics(address string) (sum LinkStatistics) {
 	defer p.mu.Unlock()
 	for _, lane := range []lane{laneSmall, laneBulk, laneOneWay} {
 		for _, c := range p.mu.connections[route{address: address, lane: lane}] {
-			info := c.readTCPInfo()
-			if info == nil {
-				continue
-			}
-			current := segmentCounters{sent: info.Data_segs_out, lost: info.Total_retrans - info.Dsack_dups}
-			sum.SentSegmentCount += int64(current.sent - c.takenCounters.sent)
-			sum.LostSegmentCount += int64(int32(current.lost - c.takenCounters.lost))
-			c.takenCounters = current
-			roundTrip := time.Duration(info.Min_rtt) * time.Microsecond
-			if sum.MinRoundTrip == 0 || roundTrip < sum.MinRoundTrip {
-				sum.MinRoundTrip = roundTrip
-			}
+			sum.addConnection(c.readTCPInfo(), &c.takenCounters)
 		}
 	}
+	if path := p.getReturnPath(address); path != nil {
+		sum.addConnection(path.readTCPInfo(), &path.takenCounters)
+	}
 	return sum
+}
+
+// addConnection adds the segments since taken, and advances that. info is nil for a closed connection.
+func (sum *LinkStatistics) addConnection(info *unix.TCPInfo, taken *segmentCounters) {
+	if info == nil {
+		return
+	}
+	current := segmentCounters{sent: info.Data_segs_out, lost: info.Total_retrans - info.Dsack_dups}
+	sum.SentSegmentCount += int64(current.sent - taken.sent)
+	sum.LostSegmentCount += int64(int32(current.lost - taken.lost))
+	*taken = current
+	roundTrip := time.Duration(info.Min_rtt) * time.Microsecond
+	if sum.MinRoundTrip == 0 || roundTrip < sum.MinRoundTrip {
+		sum.MinRoundTrip = roundTrip
+	}
 }
 
 // readTCPInfo returns nil unless the connection is open.

@@ -185,7 +185,7 @@ func (m *BulkMethod[Request, Response]) Handle(
 
 // OneWayMethod is a message without a response. Messages to one address arrive
 // in the order sent, but any of them may be lost, and those sent before a
-// reconnection may arrive after later ones.
+// change of connection may arrive after later ones.
 type OneWayMethod[Request any] struct {
 	descriptor
 }
@@ -201,11 +201,7 @@ func NewOneWayMethod[Request any, _ messagePointer[Request]](
 // for space in the send queue. With a ctx that has ended, it succeeds if it need
 // not wait.
 func (m *OneWayMethod[Request]) Send(ctx context.Context, pool *Pool, address string, request *Request) error {
-	connection, err := pool.waitForConnection(ctx, address, &m.descriptor, transfer{})
-	if err == nil {
-		err = connection.writeFrame(ctx, m.makeHeader(frameOneWay, pool), any(request).(Message), nil)
-		connection.release()
-	}
+	err := pool.sendMessage(ctx, address, &m.descriptor, any(request).(Message))
 	return describeFailure(err, &m.descriptor, address)
 }
 

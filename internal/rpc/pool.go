@@ -35,6 +35,8 @@ type Pool struct {
 	// pathChecks has each pathCheck that is running.
 	proxyByTarget, pathChecks sync.Map
 	defaultUser               atomic.Uint32
+	// returnPaths maps an address to its *returnPath.
+	returnPaths sync.Map
 
 	mu struct {
 		sync.Mutex
@@ -209,7 +211,12 @@ func (p *Pool) runConnection(route route, c *clientConnection) {
 	}
 	stop := context.AfterFunc(p.ctx, c.close)
 	defer stop()
-	err := c.readResponses()
+	var err error
+	if route.lane == laneOneWay {
+		err = p.readReturnedMessages(c.connection)
+	} else {
+		err = c.readResponses()
+	}
 	p.removeConnection(route, c)
 	c.close()
 	c.failCalls(err)

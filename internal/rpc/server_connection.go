@@ -39,6 +39,8 @@ type serverConnection struct {
 	running      sync.WaitGroup
 	// lastCallTime is when the latest call or else the connection arrived, since the server's start.
 	lastCallTime atomic.Int64
+	// returnPath belongs to the reader. It is nil until a one-way frame has flagAcceptsReturn.
+	returnPath *returnPath
 
 	mu struct {
 		sync.Mutex
@@ -149,6 +151,9 @@ func (c *serverConnection) findHandler(h header) (*handler, error) {
 }
 
 func (c *serverConnection) deliverMessage(h header) error {
+	if h.kind != frameOneWay {
+		return fserr.New(fserr.Invalid, "a frame has kind %d, expected a one-way message", h.kind)
+	}
 	handler, err := c.findHandler(h)
 	if err != nil {
 		return err
@@ -158,7 +163,7 @@ func (c *serverConnection) deliverMessage(h header) error {
 		return err
 	}
 	defer message.release()
-	_, _, err = handler.serve(c.ctx, &c.caller, &message)
+	_, _, err = handler.serve(c.getMessageContext(h), &c.caller, &message)
 	return err
 }
 
