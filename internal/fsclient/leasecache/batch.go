@@ -3,10 +3,10 @@ package leasecache
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
@@ -21,6 +21,9 @@ const (
 	minRelayedBatchSize = 3
 	// batchTimeout leaves the direct calls time to extend the leases if the relay has failed.
 	batchTimeout = 800 * time.Millisecond
+	// At any time, relayCount nodes relay all batches. Others take over after relayRotationPeriod.
+	relayCount          = 2
+	relayRotationPeriod = 2 * time.Second
 )
 
 // requestExtensionOrBatch requests a batch for a long lease, and otherwise calls requestExtension.
@@ -75,9 +78,20 @@ func (h *Holder) extendBatch() {
 	if len(callStarts) >= minRelayedBatchSize {
 		ctx, cancel := context.WithTimeout(h.ctx, batchTimeout)
 		defer cancel()
-		relay := h.router.GetLeaderAddress(callStarts[rand.N(len(callStarts))].shard.group)
 		// FinishBatch handles a failure.
-		response, _ = leasepb.ExtendBatch.Call(ctx, h.router.GetPool(), relay, request)
+		response, _ = leasepb.ExtendBatch.Call(ctx, h.router.GetPool(), h.ChooseRelay(), request)
 	}
 	h.FinishBatch(callStarts, response)
+}
+
+// ChooseRelay returns the address of the metadata node that should relay a batch now.
+func (h *Holder) ChooseRelay() string {
+	return h.router.GetLeaderAddress(h.options.GetShard(chooseRelaySlot(h.options.HolderID, time.Now())))
+}
+
+// chooseRelaySlot returns one of relayCount slots, which are the same for all clients with synchronized clocks. A relay
+// calls every node several times a second, so the calls would be quadratic in the node count if each node relayed.
+func chooseRelaySlot(holderID uint64, now time.Time) ids.Slot {
+	periodIndex := uint64(now.UnixNano() / int64(relayRotationPeriod))
+	return ids.Slot((periodIndex*relayCount + (holderID>>1)%relayCount) % ids.SlotCount) // Bit 0 is always set.
 }

@@ -68,3 +68,34 @@ func TestSlowReplyAnswersOnlyTheCallersThatPrecededItsExpiry(t *testing.T) {
 		require.Equal(t, expected, f.GetStateSince(testFile, start).Remaining)
 	}
 }
+
+func TestAllClientsShareFewRotatingRelays(t *testing.T) {
+	slots, start := make(map[ids.Slot]bool), time.Unix(1e9, 0)
+	for periodIndex := range 10 {
+		for holderID := range uint64(100) {
+			slots[chooseRelaySlot(holderID|1, start.Add(time.Duration(periodIndex)*relayRotationPeriod))] = true
+		}
+		require.Len(t, slots, (periodIndex+1)*relayCount)
+	}
+}
+
+func TestReadAfterAnExpiryRevalidatesAStableInodeOnce(t *testing.T) {
+	f := newFixture()
+	state := &namespacepb.InodeState{Attributes: &namespacepb.Attributes{CtimeNs: 2}}
+	f.applyGrants(&namespacepb.LeaseGrant{Key: leasepb.MakeStateKey(testFile).Encode(), State: state})
+	readAfterExpiry := func(stableCtimeNs int64) {
+		f.now += time.Minute
+		require.True(t, f.GetState(testFile).IsExpired)
+		update := makeLongUpdate()
+		update.StableCtimeNs = stableCtimeNs
+		f.FinishCall(f.BeginCall(testGroup), update)
+	}
+	readAfterExpiry(1)
+	require.Zero(t, f.extensionCount)
+	readAfterExpiry(2)
+	require.Equal(t, 1, f.extensionCount)
+	_, request := f.BeginExtension(testGroup)
+	require.Contains(t, request.StaleInodes, uint64(testFile))
+	readAfterExpiry(2)
+	require.Equal(t, 1, f.extensionCount, "the leader has refused the revalidation")
+}

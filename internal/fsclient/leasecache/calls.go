@@ -169,6 +169,7 @@ func (c *Cache) applyUpdateLocked(callStart CallStart, update *namespacepb.Lease
 	shard.long.extend(callStart.sentAt, time.Duration(max(update.DurationNs, update.LongDurationNs)))
 	shard.stableCtimeNs = update.StableCtimeNs
 	shard.isExtensionRequested.Store(false)
+	c.requestRevalidationLocked(shard)
 	c.options.ObserveExtension(shard.group, shard.long.expiry, len(shard.unreleased) > 0)
 }
 

@@ -38,6 +38,22 @@ func (s *shardLeases) takeRevalidationCandidates() map[ids.Inode]*inodeLeases {
 	return candidates
 }
 
+// recordExpiredUse records that a caller needs a call because a lease among leases has expired.
+func (s *shardLeases) recordExpiredUse(leases *inodeLeases, isLong bool) {
+	if !isLong {
+		s.expiredUseCtimeNs.Store(leases.getAttributes().GetCtimeNs())
+	}
+}
+
+// requestRevalidationLocked requests an extension if a short lease that has just cost a call may become long. A client
+// that uses a shard less often than once per lease makes no other Extend call.
+func (c *Cache) requestRevalidationLocked(shard *shardLeases) {
+	ctimeNs := shard.expiredUseCtimeNs.Swap(0)
+	if 0 < ctimeNs && ctimeNs <= shard.stableCtimeNs && shard.scannedStableCtimeNs != shard.stableCtimeNs {
+		c.requestExtension(shard, leasepb.Key{})
+	}
+}
+
 // requestExtension does nothing if one is in progress. usedKey is a path key whose lease is short, or the zero key.
 func (c *Cache) requestExtension(shard *shardLeases, usedKey leasepb.Key) {
 	if shard.isExtensionRequested.Swap(true) {

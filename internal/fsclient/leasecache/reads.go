@@ -99,6 +99,7 @@ func (c *Cache) getStateLocked(inode ids.Inode, now time.Duration) (state State)
 			break
 		}
 		state.IsExpired = true
+		shard.recordExpiredUse(leases, leased.isLong)
 	}
 	return state
 }
@@ -149,6 +150,7 @@ func (c *Cache) lookupLocked(
 	}
 	result := Name{Entry: leased.entry, Remaining: c.useLease(shard, usedKey, leased.isLong, start)}
 	if result.Remaining == 0 {
+		shard.recordExpiredUse(leases, leased.isLong)
 		return Name{IsExpired: true}
 	}
 	if result.Directory = leases.directory.value.Attributes; leased.entry != nil {

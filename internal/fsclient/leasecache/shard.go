@@ -38,6 +38,8 @@ type shardLeases struct {
 	latencyMilliseconds uint32
 	// usedKey, if not nil, is ExtendRequest.UsedKey for the requested extension.
 	usedKey atomic.Pointer[namespacepb.LeaseKey]
+	// expiredUseCtimeNs is the ctime of the latest inode whose expired short lease a caller needed, or 0.
+	expiredUseCtimeNs atomic.Int64
 	// lastUseTime is Options.ReadClock at the latest grant or use of a lease.
 	lastUseTime atomic.Int64
 

@@ -70,6 +70,8 @@ func NewLeader(options Options) *Leader {
 		stable:  stableInodes{recorded: make(map[ids.Inode]bool), refused: make(map[ids.Inode]bool)},
 		popular: popularKeys{expiries: make(map[uint32]time.Duration)},
 	}}
+	l.stable.period = cmp.Or(options.LongLeases.StablePeriod, DefaultStablePeriod)
+	l.stable.popularCount = options.PopularRequestCount
 	// A freeze starts another leader in the same term.
 	l.lastRegistration = options.Machine.GetShardRecord().GetFreezeCount() << registrationBits
 	if l.isFormatSupported() {

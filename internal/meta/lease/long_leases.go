@@ -96,7 +96,7 @@ func (l *Leader) waitForInheritedLongLeases(ctx context.Context, keys []leasepb.
 // stable ctime never decreases, because a revalidated lease becomes long when granting resumes.
 func (l *Leader) updateLongLeases(ctx context.Context) error {
 	logged := l.options.Machine.GetShardRecord().GetLongLeases()
-	period := cmp.Or(l.options.LongLeases.StablePeriod, DefaultStablePeriod)
+	period := l.stable.period
 	minHolderCount := cmp.Or(l.options.LongLeases.MinHolderCount, ManyHolders)
 	if logged.GetIsGranting() {
 		minHolderCount = (minHolderCount + 1) / 2
@@ -110,7 +110,7 @@ func (l *Leader) updateLongLeases(ctx context.Context) error {
 	}
 	var stableKeys *shardpb.KeyFilter
 	if shouldGrant && version.Format(l.options.Machine.GetShardRecord().GetFormatVersion()) >= version.Format6 {
-		stableKeys = l.buildStableFilter()
+		stableKeys, stableCtimeNs = l.buildStableFilter(stableCtimeNs)
 	}
 	switch {
 	case shouldGrant && (!logged.GetIsGranting() || stableCtimeNs != logged.StableCtimeNs ||

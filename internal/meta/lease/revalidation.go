@@ -27,7 +27,8 @@ func (l *Leader) Extend(request *leasepb.ExtendRequest) (*namespacepb.LeaseUpdat
 		hasIntent := l.options.Machine.ListInodesWithIntents()
 		for index, inode := range request.StaleInodes {
 			if !hasIntent[ids.Inode(inode)] {
-				o.addUnchangedInode(unchangedInode{ids.Inode(inode), request.AttributeHashes[index]}, stableCtimeNs)
+				candidate := unchangedInode{number: ids.Inode(inode), attributeHash: request.AttributeHashes[index]}
+				o.addUnchangedInode(candidate, stableCtimeNs)
 			}
 		}
 	})
@@ -37,6 +38,8 @@ func (l *Leader) Extend(request *leasepb.ExtendRequest) (*namespacepb.LeaseUpdat
 type unchangedInode struct {
 	number        ids.Inode
 	attributeHash uint64
+	// ctimeNs is 0 if the inode already has a stable key.
+	ctimeNs int64
 }
 
 // addUnchangedInode offers an inode if its hash is current. Only the first client costs a read.
@@ -49,6 +52,7 @@ func (o *offer) addUnchangedInode(inode unchangedInode, stableCtimeNs int64) {
 			o.addDirectory(inode.number, 0)
 			return
 		}
+		inode.ctimeNs = state.Attributes.CtimeNs
 	}
 	o.unchangedInodes = append(o.unchangedInodes, inode)
 }
@@ -66,7 +70,7 @@ func (o *offer) grantUnchangedLocked(lease heldLease) (granted []uint64) {
 	now := t.runtime.ReadMonotonicClock()
 	for _, inode := range o.unchangedInodes {
 		if t.isReadCurrentLocked(o.start, leasepb.MakeStateKey(inode.number), now) &&
-			t.stable.requestGrant(inode.number) {
+			t.requestStableKeyLocked(inode.number, inode.ctimeNs) {
 			t.addLeaseLocked(leasepb.MakeStableKey(inode.number), lease).attributeHash = inode.attributeHash
 			granted = append(granted, uint64(inode.number))
 		}

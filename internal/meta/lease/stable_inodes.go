@@ -3,6 +3,7 @@ package lease
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
@@ -11,6 +12,11 @@ import (
 
 // Nearly all inodes are stable, and few have a long lease. So that a new leader delays only the changes of
 // those, a stable inode gets short leases until the hash of its stable key is logged.
+// An inode joins that filter after the stable period. A popular one joins it much earlier, because each job on each
+// client would otherwise make a call to each shard of a new software tree.
+
+// popularPeriodDivisor is the stable period over the time for which a popular inode must be unchanged.
+const popularPeriodDivisor = 12
 
 // maxStableKeyHashes bounds the logged filter to 64 KiB. With more, every stable inode may have a long lease.
 const maxStableKeyHashes = 1 << 14
@@ -23,29 +29,52 @@ type stableInodes struct {
 	recorded map[ids.Inode]bool
 	// refused has the inodes that grantable has excluded since the last filter was built.
 	refused map[ids.Inode]bool
+	// period is LongLeaseOptions.StablePeriod, and popularCount is Options.PopularRequestCount.
+	period       time.Duration
+	popularCount int
+	// popularCtimeNs is the latest ctime of the popular inodes among refused, or 0.
+	popularCtimeNs int64
 }
 
 func matchesStableKey(filter *shardpb.KeyFilter, inode ids.Inode) bool {
 	return filter == nil || containsKeyHash(filter.Hashes, leasepb.MakeStableKey(inode))
 }
 
-// requestGrant reports whether the stable key of inode may be granted. If not, the next filter includes it.
-func (s *stableInodes) requestGrant(inode ids.Inode) bool {
+// requestStableKeyLocked reports whether the stable key of inode may be granted. If not, and if ctimeNs is a stable
+// period old, the next filter includes it.
+func (t *table) requestStableKeyLocked(inode ids.Inode, ctimeNs int64) bool {
+	s := &t.stable
 	isGrantable := matchesStableKey(s.grantable, inode)
-	if !isGrantable && len(s.refused) <= maxStableKeyHashes {
+	if !isGrantable && len(s.refused) <= maxStableKeyHashes && ctimeNs <= t.runtime.Now()-int64(s.period) {
 		s.refused[inode] = true
 	}
 	return isGrantable
 }
 
-// buildStableFilter returns the filter to log next. From now on, the table grants no stable key outside it.
-func (t *table) buildStableFilter() *shardpb.KeyFilter {
+// recordShortGrantLocked must follow the grant of a short lease on the key of record. An inode is popular if
+// popularCount clients have leased its state or contents since their last change.
+func (t *table) recordShortGrantLocked(record *keyRecord, ctimeNs int64) {
+	s, kind := &t.stable, record.key.Kind
+	isPopular := record.isBroadcast || len(record.holders) >= s.popularCount
+	if isPopular && (kind == leasepb.KindState || kind == leasepb.KindContents) && t.stableCtimeNs != 0 &&
+		len(s.refused) <= maxStableKeyHashes && ctimeNs <= t.runtime.Now()-int64(s.period/popularPeriodDivisor) {
+		s.refused[record.key.Inode], s.popularCtimeNs = true, max(s.popularCtimeNs, ctimeNs)
+	}
+}
+
+// buildStableFilter returns the filter to log next, and stableCtimeNs raised to cover its popular inodes. From now on,
+// the table grants no stable key outside the filter.
+func (t *table) buildStableFilter(stableCtimeNs int64) (_ *shardpb.KeyFilter, raisedCtimeNs int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := &t.stable
+	s, popularCtimeNs := &t.stable, t.stable.popularCtimeNs
 	defer clear(s.refused)
-	if len(s.recorded)+len(s.refused) > maxStableKeyHashes {
-		return nil
+	if s.popularCtimeNs = 0; len(s.recorded)+len(s.refused) > maxStableKeyHashes {
+		return nil, stableCtimeNs
+	}
+	if popularCtimeNs != 0 {
+		// Any change of the bound makes the clients revalidate their short leases.
+		stableCtimeNs = max(stableCtimeNs+1, popularCtimeNs)
 	}
 	var hashes []uint32
 	for _, inode := range slices.AppendSeq(slices.Collect(maps.Keys(s.recorded)), maps.Keys(s.refused)) {
@@ -57,5 +86,5 @@ func (t *table) buildStableFilter() *shardpb.KeyFilter {
 		_, isFound := slices.BinarySearch(s.grantable.GetHashes(), hash)
 		return s.grantable != nil && !isFound
 	})}
-	return &shardpb.KeyFilter{Hashes: hashes}
+	return &shardpb.KeyFilter{Hashes: hashes}, stableCtimeNs
 }

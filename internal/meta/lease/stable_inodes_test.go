@@ -88,3 +88,27 @@ func TestRevalidationRefusesAnOldAtime(t *testing.T) {
 	require.NotEqual(t, oldHash, leasepb.HashAttributes(f.cluster.GetAttributes(file)))
 	require.Empty(t, revalidateFile(2))
 }
+
+func TestN5PopularNewFileGetsALongLease(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	f.startLongLeases()
+	directory := f.client.MakeDirectory(root, "directory", 0)
+	unpopular, popular := f.client.CreateFile(directory, "unpopular"), f.client.CreateFile(directory, "popular")
+	leaseFiles := func() {
+		for holder := range uint64(lease.DefaultPopularRequestCount) {
+			f.GrantState(&namespacepb.LeaseRequest{Holder: holder + 1}, ids.Inode(popular), func(int) {})
+		}
+		require.False(t, f.isStateLeaseLong(unpopular))
+		require.NoError(t, f.RunMaintenance(t.Context()))
+	}
+	leaseFiles()
+	require.False(t, f.isStateLeaseLong(popular), "the file has just changed")
+	f.cluster.AdvanceClock(lease.DefaultStablePeriod / 10)
+	for range 3 {
+		leaseFiles()
+		require.True(t, f.isStateLeaseLong(popular))
+	}
+	f.startTerm()
+	require.Equal(t, lease.DefaultDuration, f.measureMutation(&namespacepb.Commit{Inode: unpopular}))
+	require.Equal(t, longDuration-lease.DefaultDuration, f.measureMutation(&namespacepb.Commit{Inode: popular}))
+}

@@ -210,12 +210,14 @@ func (t *table) grantLocked(
 	}
 	// Every change of the ctime revokes the state key.
 	isLong = isStable(ctimeNs, t.stableCtimeNs) &&
-		t.isReadCurrentLocked(start, leasepb.MakeStateKey(key.Inode), now) && t.stable.requestGrant(key.Inode)
+		t.isReadCurrentLocked(start, leasepb.MakeStateKey(key.Inode), now) &&
+		t.requestStableKeyLocked(key.Inode, ctimeNs)
 	if isLong {
-		key = leasepb.MakeStableKey(key.Inode)
+		t.addLeaseLocked(leasepb.MakeStableKey(key.Inode), lease)
+		return true, true
 	}
-	t.addLeaseLocked(key, lease)
-	return true, isLong || t.allowsLongPathLeaseLocked(key)
+	t.recordShortGrantLocked(t.addLeaseLocked(key, lease), ctimeNs)
+	return true, t.allowsLongPathLeaseLocked(key)
 }
 
 func (t *table) addLeaseLocked(key leasepb.Key, lease heldLease) *keyRecord {
