@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ func TestSealedTree(t *testing.T) {
 		testUnsealedTreeEnforcesNewModes,
 		testDescriptorsAfterAnUnseal,
 		testBoundFileOpensAfterAnUnseal,
+		testRefusalAfterAnUnsealAdmitsNoOtherCall,
 		testSealedDescriptorSeesAnImmediateAppend,
 		testUnsealDetachesNoMount,
 		testSealedTreeSurvivesGarbageCollection,
@@ -333,6 +335,48 @@ func testBoundFileOpensAfterAnUnseal(t *testing.T, f fixture) {
 	requireContents("old\n")
 	runShell(t, a, `echo longer > bound; echo longer > reopened`)
 	requireContents("longer\n")
+}
+
+func testRefusalAfterAnUnsealAdmitsNoOtherCall(t *testing.T, f fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	a, b := f.getPaths("tree")
+	refusedCalls := map[string]func(directory, file int) error{
+		"fchmod":    func(_, file int) error { return unix.Fchmod(file, 0o600) },
+		"fsetxattr": func(_, file int) error { return unix.Fsetxattr(file, "user.x", nil, 0) },
+		// The repetition of this call ends at a LOOKUP.
+		"other-name": func(directory, _ int) error { return unix.Fchmodat(directory, "link", 0o600, 0) },
+	}
+	nextCalls := map[string]func(directory int) error{
+		"chmod": func(directory int) error { return unix.Fchmodat(directory, "file", 0o600, 0) },
+		"open": func(directory int) error {
+			file, err := unix.Openat(directory, "file", unix.O_RDONLY, 0)
+			if err == nil {
+				unix.Close(file)
+			}
+			return err
+		},
+	}
+	runShell(t, f.a, `for name in {fchmod,fsetxattr,other-name}-{chmod,open}; do
+		mkdir -p tree/$name; echo old > tree/$name/file; ln tree/$name/file tree/$name/link; done`)
+	f.requireSealCommand(t, "seal", a)
+	runShell(t, b, `cat */file */link`)
+	var checks []func()
+	for refusedName, refusedCall := range refusedCalls {
+		for nextName, nextCall := range nextCalls {
+			path := b + "/" + refusedName + "-" + nextName
+			directory, file := openFile(t, path, unix.O_PATH), openFile(t, path+"/file", os.O_RDONLY)
+			defer openFile(t, path+"/link", unix.O_PATH).Close()
+			checks = append(checks, func() {
+				assert.ErrorIs(t, refusedCall(int(directory.Fd()), int(file.Fd())), unix.ESTALE, path)
+				assert.ErrorIs(t, nextCall(int(directory.Fd())), unix.ESTALE, path)
+			})
+		}
+	}
+	f.requireSealCommand(t, "unseal", a)
+	for _, check := range checks {
+		check()
+	}
 }
 
 func testUnsealDetachesNoMount(t *testing.T, f fixture) {

@@ -25,6 +25,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if status.Ok() {
 		status = fs.lookUpName(ctx, header, at, out)
 	}
+	if !status.Ok() && fs.hasSealedNodes.Load() {
+		fs.forgetRefusedRequest(ctx.thread)
+	}
 	if status.Ok() || status == fuse.ENOENT || status == fuse.EINTR || status == fuse.Status(syscall.ENOMEM) {
 		return status
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/sealedtree"
@@ -163,14 +164,31 @@ func (fs *fileSystem) checkCachedPathOnce(ctx *requestContext, n *kernelNode) er
 	if n.view == nil || !errors.Is(err, syscall.ESTALE) {
 		return err
 	}
+	request := refusedRequest{n.id, ctx.opcode, systemcall.Wait(int(ctx.thread))}
 	state := fs.threads.get(ctx.thread)
-	if state.unsealedNode == n.id {
-		state.unsealedNode, err = 0, nil
+	if state.unsealedRequest != nil && *state.unsealedRequest == request {
+		state.unsealedRequest, err = nil, nil
 	} else {
-		state.unsealedNode = n.id
+		state.unsealedRequest = &request
 	}
 	fs.threads.set(ctx.thread, state)
 	return err
+}
+
+// refusedRequest identifies the repetition of a request. The thread's next request need not be one, because the kernel
+// repeats no call on a descriptor, such as fchmod.
+type refusedRequest struct {
+	node   nodeID
+	opcode uint32
+	call   systemcall.Call
+}
+
+// forgetRefusedRequest runs after a failed LOOKUP, which ends the repetition that checkCachedPathOnce would admit.
+func (fs *fileSystem) forgetRefusedRequest(thread threadID) {
+	if state := fs.threads.get(thread); state.unsealedRequest != nil {
+		state.unsealedRequest = nil
+		fs.threads.set(thread, state)
+	}
 }
 
 // retireUnsealedNodes keeps a LOOKUP of the file number from returning a node that checkCachedPath refuses.

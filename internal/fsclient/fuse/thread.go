@@ -61,8 +61,8 @@ type threadState struct {
 	descent                 descent
 	// staleParent is the directory for which checkWorkingDirectory has refused the last request, or 0.
 	staleParent nodeID
-	// unsealedNode is the file for which checkCachedPathOnce has refused the last request, or 0.
-	unsealedNode nodeID
+	// unsealedRequest is the last request that checkCachedPathOnce has refused, or nil.
+	unsealedRequest *refusedRequest
 	// request is set when an OPEN, RENAME or RMDIR is answered with ESTALE, which
 	// makes the kernel repeat the path walk and the request once.
 	request nodeRequest
