@@ -6,8 +6,6 @@
 - **Cause:** [the merge](../disjoint-updates.md) took equal bytes for unwritten ones. The saved ranges of a writer were kept only for a file with
   data.
 - **Fix:** a version records the latest saves that declared the whole file, or its size, and the merge refuses those first. The ranges are kept for
-  any file that had a size. Still open is merges-4: a locked chunk that covers a short file skips the merge, because the conditional commit would
-  precede the shard's merge of locked ranges, on which databases depend. That was not tried.
+  any file that had a size.
 - **Cost:** two fields of a version, from format 8.
-- **Test:** `TestContract/*/WritersOfTheWholeFileNeverMerge`, `WriterOfAWholeHoleWinsAfterItsSync`, and the expected failure
-  `LockedOverwriteOfAShortFileMerges`.
+- **Test:** `TestContract/*/WritersOfTheWholeFileNeverMerge` and `WriterOfAWholeHoleWinsAfterItsSync`.

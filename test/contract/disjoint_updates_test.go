@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // These cases check the saves that overwrite data, and still merge with those of another machine.
@@ -116,7 +115,25 @@ func testLockedOverwriteOfAShortFileMerges(f fixture) {
 	first := f.a.openFile(os.O_RDWR).lockRange(0, 2).writeAt(0, "aa")
 	f.b.openFile(os.O_WRONLY).writeAt(2, "bb").closeFile()
 	first.closeFile()
-	actual := f.b.loadFile()
-	require.Contains(f, []string{"aabb", "aa"}, actual)
-	knownbug.ExpectFailure(f, "merges-4", actual == "aa", "the locked chunk has replaced the other machine's")
+	require.Equal(f, "aabb", f.b.loadFile())
+
+	// The saved chunk makes its writer a rewriter.
+	f.a.saveFile("0")
+	first = f.a.openFile(os.O_RDWR).lockRange(0, 2).writeAt(0, "a").syncFile()
+	f.b.openFile(os.O_WRONLY).writeAt(2, "bb").closeFile()
+	first.writeAt(1, "a").closeFile()
+	require.Equal(f, "aabb", f.b.loadFile())
+
+	f.a.saveFile("0")
+	first = f.a.openFile(os.O_RDWR).lockRange(0, 2).writeAt(0, "aa")
+	f.b.openFile(os.O_RDWR).lockRange(2, 2).writeAt(2, "bb").closeFile()
+	first.closeFile()
+	require.Equal(f, "aabb", f.b.loadFile())
+
+	// An overwriter that is not disjoint still wins as a whole.
+	f.a.saveFile("0")
+	first = f.a.openFile(os.O_RDWR).lockRange(0, 2).writeAt(0, "aa")
+	f.b.openFile(os.O_WRONLY).writeAt(1, "bb").closeFile()
+	first.closeFile()
+	require.Equal(f, "aa", f.b.loadFile())
 }

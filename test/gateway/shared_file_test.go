@@ -88,6 +88,10 @@ func TestHandlesOfOneFile(t *testing.T) {
 		"RewriteBesideClosedEditor": checkRewriteBesideClosedEditor,
 		"MergeMovesOnlyWriters":     checkMergeMovesOnlyWriters,
 		"MergeKeepsWritersTogether": checkMergeKeepsWritersTogether,
+		"OutdatedOverwriteFails":    checkOutdatedOverwriteFails,
+		"OutdatedLockedWriteFails":  checkOutdatedLockedOverwriteFails,
+		"OutdatedTruncationApplies": checkOutdatedTruncationApplies,
+		"GroupsWriteInOrder":        checkGroupsWriteInOrder,
 	} {
 		t.Run(name, func(t *testing.T) {
 			file := sharedFile{t, server, name, filepath.Join(readerPath, name)}

@@ -44,19 +44,16 @@ type MergeOptions struct {
 // commitOrMerge publishes the changes of plan. The caller holds operationMu.
 func (w *Writer) commitOrMerge(ctx context.Context, plan *commitPlan) (*namespacepb.InodeState, error) {
 	merge := plan.options.Merge
-	if merge != nil && merge.Refusal != nil {
+	if merge != nil && merge.Refusal != nil && plan.options.LockedRanges == nil {
 		return w.mergeByComparison(ctx, plan)
 	}
 	// The chunk of one parallel writer can cover all of a short file, so an overwriter wins only if it cannot merge.
 	isOverwriter := plan.save.Kind == namespacepb.SaveKind_SAVE_KIND_OVERWRITE ||
 		w.history.isRewriter && !w.history.isTruncator
-	if merge != nil && isOverwriter && plan.options.ExpectedID == nil && plan.options.LockedRanges == nil {
-		plan.options.ExpectedID = &plan.parent.ID
-		state, err := plan.run(ctx)
-		if plan.options.ExpectedID = nil; isOvertaken(err) {
-			state, err = w.mergeByComparison(ctx, plan)
-		}
-		if !errors.Is(err, ErrUndoesSave) {
+	isConditional := plan.options.ExpectedID != nil || plan.options.KnownID != nil
+	if merge != nil && (isOverwriter || merge.Refusal != nil) && !isConditional {
+		state, err := w.commitWithoutReplacing(ctx, plan)
+		if !errors.Is(err, ErrUndoesSave) || merge.Refusal != nil {
 			return state, err
 		}
 	}
@@ -71,6 +68,21 @@ func (w *Writer) commitOrMerge(ctx context.Context, plan *commitPlan) (*namespac
 	default:
 		return w.mergeByComparison(ctx, plan)
 	}
+}
+
+// commitWithoutReplacing is mergeByComparison, but needs only one commit if plan has missed no save, or if the shard
+// can merge its locked ranges.
+func (w *Writer) commitWithoutReplacing(ctx context.Context, plan *commitPlan) (*namespacepb.InodeState, error) {
+	condition := &plan.options.ExpectedID
+	if plan.options.LockedRanges != nil {
+		condition = &plan.options.KnownID
+	}
+	*condition = &plan.parent.ID
+	state, err := plan.run(ctx)
+	if *condition = nil; isOvertaken(err) {
+		return w.mergeByComparison(ctx, plan)
+	}
+	return state, err
 }
 
 // isOvertaken reports whether a conditional commit has failed because of a newer version.

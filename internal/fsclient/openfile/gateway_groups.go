@@ -2,6 +2,8 @@ package openfile
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
@@ -10,6 +12,22 @@ import (
 
 // The handles of a gateway's working copy belong to unrelated SMB clients. Towards other machines, none of them may
 // profit from the rewrite of a client that has finished, or get the bytes that another one's save has merged.
+
+var errGroupConflict = fmt.Errorf("the handle has missed a write of another SMB client of this gateway; "+
+	"open the file again: %w", filedata.ErrUndoesSave)
+
+// checkGroupConflict returns errGroupConflict if w has missed a save of another group, which it may merge with but not
+// replace, whatever its writes cover (W2). A truncation to 0 that follows that save removes it on a local disk too.
+// The caller holds w.mu and File.saveMu.
+func (w *workingCopy) checkGroupConflict() error {
+	f := w.file
+	if !f.table.isGateway ||
+		evaluate(f, func() bool { return w.status.Base.ID >= f.localSavedID || w.isOnlyTruncated }) ||
+		w.writer.ListChangedRanges().Contains(0, math.MaxInt64) {
+		return nil
+	}
+	return errGroupConflict
+}
 
 // recordGatewayEditorLocked precedes each change of w through h. The writes of a closed handle no longer make w a
 // rewriter, whose saves replace those of other machines (F2). isRewrite is set for a truncation to 0.
