@@ -122,12 +122,11 @@ func (c *Client) ListSnapshots(ctx context.Context, path string) ([]Snapshot, er
 
 // HasSnapshots reports whether the directory at path has a schedule, or a snapshot of any user.
 func (c *Client) HasSnapshots(ctx context.Context, path string) (bool, error) {
-	var series *snapshotpb.Series
+	hasSnapshots := false
 	root, err := project.ResolveProjectRoot(ctx, c.tree, path)
 	if err == nil {
-		series, err = snapshot.NewStore(c.tree.Core).ReadSeries(ctx, root.State.Attributes.Inode)
+		hasSnapshots, err = snapshot.NewStore(c.tree.Core).HasSnapshots(ctx, root.State.Attributes.Inode)
 	}
-	hasSnapshots := len(series.GetSnapshots()) > 0 || series.HasSchedule()
 	return hasSnapshots, treeclient.WrapPathError("snapshot", path, err)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 )
@@ -78,6 +79,7 @@ func TestReadsAreLimitedToTheScope(t *testing.T) {
 		&namespacepb.ReadChangesRequest{Directory: 20},
 		&namespacepb.GetXattrRequest{Inode: 21}, &namespacepb.ListXattrsRequest{Inode: 21},
 		&namespacepb.ListVersionsRequest{Inode: 21}, &namespacepb.GetPastInodeRequest{Inode: 21},
+		&snapshotpb.ListSeriesRequest{OnlyDirectory: 20, OnlyExistence: true},
 	} {
 		require.Equal(t, syscall.EACCES, checkRequest(t, newCaller(t, true, 1), request), "%T", request)
 		require.Zero(t, checkRequest(t, newCaller(t, true, 1, 2), request), "%T", request)
@@ -88,6 +90,7 @@ func TestUnlistedRequestsAndOtherSessionsAreRefused(t *testing.T) {
 	for _, request := range []rpc.Message{
 		&namespacepb.ScanInodesRequest{}, &controlpb.CloseSessionRequest{SessionId: 2},
 		&controlpb.RenewSessionRequest{SessionId: 2},
+		&snapshotpb.ListSeriesRequest{OnlyDirectory: 20}, &snapshotpb.ListSeriesRequest{OnlyExistence: true},
 		&namespacepb.MutateRequest{
 			Id: &namespacepb.MutationID{Session: 2}, Operation: &namespacepb.MutateRequest_Cancel{},
 		},

@@ -14,6 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
 
 const maxCachedSessionCount = 1 << 16
@@ -82,6 +83,12 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 			return refuseInode(caller, request.Inode)
 		}
 		return nil
+	case *snapshotpb.ListSeriesRequest:
+		// An S3 gateway must know which of its empty directories it may remove.
+		if !request.OnlyExistence || request.OnlyDirectory == 0 {
+			return refuseUnknown(caller, request)
+		}
+		return g.checkDirectory(ctx, caller, request.OnlyDirectory)
 	case *namespacepb.ReportAccessesRequest:
 		return g.filterAccesses(ctx, caller, request)
 	case *namespacepb.ReserveRequest:

@@ -150,6 +150,17 @@ func (s *Store) ReadSeries(ctx context.Context, directory uint64) (*snapshotpb.S
 	return page.Series[0], nil
 }
 
+// HasSnapshots reports whether directory has a snapshot or a schedule. Unlike ReadSeries, a scope permits it.
+func (s *Store) HasSnapshots(ctx context.Context, directory uint64) (bool, error) {
+	shard := s.getShard(directory)
+	request := &snapshotpb.ListSeriesRequest{ShardId: uint32(shard), OnlyDirectory: directory, OnlyExistence: true}
+	page, err := leaderclient.Call(ctx, s.core.Control.GetRouter(), shard, snapshotpb.ListSeries, request)
+	if err != nil {
+		return false, err
+	}
+	return page.HasSnapshots || len(page.Series) > 0 && page.Series[0].HasSnapshotsOrSchedule(), nil
+}
+
 // readSeriesWithout returns the series with EEXIST if it has a snapshot called name.
 func (s *Store) readSeriesWithout(ctx context.Context, directory uint64, name string) (*snapshotpb.Series, error) {
 	series, err := s.ReadSeries(ctx, directory)

@@ -183,5 +183,10 @@ func (s *Service) listSeries(
 		size += len(value)
 		return size < seriesPageBytes, series.UnmarshalVT(value)
 	})
+	if request.OnlyExistence {
+		page = &snapshotpb.ListSeriesResponse{
+			HasSnapshots: slices.ContainsFunc(page.Series, (*snapshotpb.Series).HasSnapshotsOrSchedule),
+		}
+	}
 	return page, cmp.Or(err, checkOwnership(m.GetShardRecord(), directory))
 }

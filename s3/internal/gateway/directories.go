@@ -121,9 +121,6 @@ func (b *bucket) checkRemovable(directory string, opened *openedFile) (bool, err
 		return false, err
 	}
 	hasSnapshots, err := b.files.HasSnapshots(b.ctx, directory)
-	if errors.Is(err, fs.ErrPermission) {
-		return true, nil // A scoped certificate cannot list snapshots.
-	}
 	return err == nil && !hasSnapshots, err
 }
 

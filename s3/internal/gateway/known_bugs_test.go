@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -36,11 +35,14 @@ func (f *fixture) connectWithScope() *client.Client {
 
 func TestScopedDeleteKeepsADirectoryWithSnapshots(t *testing.T) {
 	f := newFixture(t)
-	f = f.addGatewayWithClient(f.connectWithScope(), f.newSettings())
-	f.requireSuccess(f.putObject("run/file", ""))
+	scoped := f.connectWithScope()
+	f = f.addGatewayWithClient(scoped, f.newSettings())
+	f.requireSuccess(f.putObject("run/file", ""), f.putObject("other/file", ""))
 	_, err := f.cluster.CreateSnapshot(t.Context(), f.directory+"/run", "first", client.SnapshotOptions{})
-	f.requireSuccess(err, f.deleteObject("run/file"))
-	knownbug.ExpectFailure(t, "gateways-11", !slices.Contains(f.listPaths(), "run"), "the directory is removed")
+	f.requireSuccess(err, f.deleteObject("run/file"), f.deleteObject("other/file"))
+	require.Equal(t, []string{"run"}, f.listPaths())
+	_, err = scoped.ListSnapshots(t.Context(), f.directory+"/run")
+	require.ErrorIs(t, err, syscall.EACCES)
 }
 
 func TestUploadIntoAProjectGivesNoDirectoryOutsideIt(t *testing.T) {

@@ -8,7 +8,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
-// callers includes clients, because a mount manages snapshots for its users. Scopes refuse all of these methods.
+// callers includes clients, because a mount manages snapshots for its users. Scopes refuse all of these methods,
+// except ListSeries with only_existence.
 const callers = pki.RoleAdmin | pki.RoleClient
 
 // These methods go to the leader of a shard, and are idempotent.
@@ -45,7 +46,10 @@ func (s *Series) FindSnapshot(name string) *Snapshot {
 	return nil
 }
 
+// HasSnapshotsOrSchedule reports whether the removal of the directory would orphan either.
+func (s *Series) HasSnapshotsOrSchedule() bool { return len(s.GetSnapshots()) > 0 || s.HasSchedule() }
+
 // IsEmpty reports whether the series has no snapshot, schedule or mirror.
 func (s *Series) IsEmpty() bool {
-	return len(s.Snapshots) == 0 && !s.HasSchedule() && len(s.Mirrors) == 0
+	return !s.HasSnapshotsOrSchedule() && len(s.Mirrors) == 0
 }

@@ -842,6 +842,8 @@ type ListSeriesRequest struct {
 	AfterDirectory uint64 `protobuf:"varint,2,opt,name=after_directory,json=afterDirectory,proto3" json:"after_directory,omitempty"`
 	// If not 0, the page has at most the series of this directory.
 	OnlyDirectory uint64 `protobuf:"varint,3,opt,name=only_directory,json=onlyDirectory,proto3" json:"only_directory,omitempty"`
+	// The response has has_snapshots instead of a page. Older nodes ignore this, and refuse scoped callers.
+	OnlyExistence bool `protobuf:"varint,4,opt,name=only_existence,json=onlyExistence,proto3" json:"only_existence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,10 +899,19 @@ func (x *ListSeriesRequest) GetOnlyDirectory() uint64 {
 	return 0
 }
 
+func (x *ListSeriesRequest) GetOnlyExistence() bool {
+	if x != nil {
+		return x.OnlyExistence
+	}
+	return false
+}
+
 type ListSeriesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty after the last page.
-	Series        []*Series `protobuf:"bytes,1,rep,name=series,proto3" json:"series,omitempty"`
+	Series []*Series `protobuf:"bytes,1,rep,name=series,proto3" json:"series,omitempty"`
+	// Set for only_existence if only_directory has a snapshot or a schedule.
+	HasSnapshots  bool `protobuf:"varint,2,opt,name=has_snapshots,json=hasSnapshots,proto3" json:"has_snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +951,13 @@ func (x *ListSeriesResponse) GetSeries() []*Series {
 		return x.Series
 	}
 	return nil
+}
+
+func (x *ListSeriesResponse) GetHasSnapshots() bool {
+	if x != nil {
+		return x.HasSnapshots
+	}
+	return false
 }
 
 var File_snapshotpb_series_proto protoreflect.FileDescriptor
@@ -1010,13 +1028,15 @@ const file_snapshotpb_series_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\v2\x19.vulcan.snapshot.SnapshotR\bsnapshot\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\x04R\aproject\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x10\n" +
-	"\x0eUpdateResponse\"~\n" +
+	"\x0eUpdateResponse\"\xa5\x01\n" +
 	"\x11ListSeriesRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12'\n" +
 	"\x0fafter_directory\x18\x02 \x01(\x04R\x0eafterDirectory\x12%\n" +
-	"\x0eonly_directory\x18\x03 \x01(\x04R\ronlyDirectory\"E\n" +
+	"\x0eonly_directory\x18\x03 \x01(\x04R\ronlyDirectory\x12%\n" +
+	"\x0eonly_existence\x18\x04 \x01(\bR\ronlyExistence\"j\n" +
 	"\x12ListSeriesResponse\x12/\n" +
-	"\x06series\x18\x01 \x03(\v2\x17.vulcan.snapshot.SeriesR\x06seriesB;Z9github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpbb\x06proto3"
+	"\x06series\x18\x01 \x03(\v2\x17.vulcan.snapshot.SeriesR\x06series\x12#\n" +
+	"\rhas_snapshots\x18\x02 \x01(\bR\fhasSnapshotsB;Z9github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpbb\x06proto3"
 
 var (
 	file_snapshotpb_series_proto_rawDescOnce sync.Once

@@ -315,6 +315,7 @@ func (m *ListSeriesRequest) CloneVT() *ListSeriesRequest {
 	r.ShardId = m.ShardId
 	r.AfterDirectory = m.AfterDirectory
 	r.OnlyDirectory = m.OnlyDirectory
+	r.OnlyExistence = m.OnlyExistence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -331,6 +332,7 @@ func (m *ListSeriesResponse) CloneVT() *ListSeriesResponse {
 		return (*ListSeriesResponse)(nil)
 	}
 	r := new(ListSeriesResponse)
+	r.HasSnapshots = m.HasSnapshots
 	if rhs := m.Series; rhs != nil {
 		tmpContainer := make([]*Series, len(rhs))
 		for k, v := range rhs {
@@ -832,6 +834,9 @@ func (this *ListSeriesRequest) EqualVT(that *ListSeriesRequest) bool {
 	if this.OnlyDirectory != that.OnlyDirectory {
 		return false
 	}
+	if this.OnlyExistence != that.OnlyExistence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -864,6 +869,9 @@ func (this *ListSeriesResponse) EqualVT(that *ListSeriesResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.HasSnapshots != that.HasSnapshots {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1646,6 +1654,16 @@ func (m *ListSeriesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyExistence {
+		i--
+		if m.OnlyExistence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.OnlyDirectory != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnlyDirectory))
 		i--
@@ -1693,6 +1711,16 @@ func (m *ListSeriesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasSnapshots {
+		i--
+		if m.HasSnapshots {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Series) > 0 {
 		for iNdEx := len(m.Series) - 1; iNdEx >= 0; iNdEx-- {
@@ -2040,6 +2068,9 @@ func (m *ListSeriesRequest) SizeVT() (n int) {
 	if m.OnlyDirectory != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OnlyDirectory))
 	}
+	if m.OnlyExistence {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2055,6 +2086,9 @@ func (m *ListSeriesResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasSnapshots {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3906,6 +3940,26 @@ func (m *ListSeriesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyExistence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyExistence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3991,6 +4045,26 @@ func (m *ListSeriesResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSnapshots", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSnapshots = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
