@@ -91,7 +91,18 @@ func TestMoveOntoALinkToItsSourceKeepsTheFile(t *testing.T) {
 		export RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=false RCLONE_S3_ENDPOINT=$ENDPOINT
 		export RCLONE_S3_ACCESS_KEY_ID=$AWS_ACCESS_KEY_ID RCLONE_S3_SECRET_ACCESS_KEY=$AWS_SECRET_ACCESS_KEY
 		echo reads >file; rclone copyto file ":s3:$BUCKET/work"; ln -s work "$MOUNTED/result"
-		rclone moveto ":s3:$BUCKET/work" ":s3:$BUCKET/result"`)
-	_, err := os.Stat(f.bucketPath + "/result")
-	knownbug.ExpectFailure(t, "gateways-15", os.IsNotExist(err), "rclone has deleted the link's target")
+		if rclone moveto ":s3:$BUCKET/work" ":s3:$BUCKET/result"; then exit 1; fi
+		cmp file "$MOUNTED/result"
+		rclone copyto file ":s3:$BUCKET/task/sample"; mkdir "$MOUNTED/published"
+		ln -s ../task/sample "$MOUNTED/published/sample"
+		if rclone move ":s3:$BUCKET/task" ":s3:$BUCKET/published"; then exit 1; fi
+		cmp file "$MOUNTED/published/sample"
+		rclone moveto --size-only ":s3:$BUCKET/work" ":s3:$BUCKET/result" || true
+		cmp file "$MOUNTED/result"
+
+		# This move decides from two listings, and sends no HEAD.
+		rclone copyto file ":s3:$BUCKET/second/other"; ln -s ../second/other "$MOUNTED/published/other"
+		rclone move --size-only ":s3:$BUCKET/second" ":s3:$BUCKET/published" || true`)
+	_, err := os.Stat(f.bucketPath + "/published/other")
+	knownbug.ExpectFailure(t, "gateways-15", os.IsNotExist(err), "rclone --size-only has deleted the link's target")
 }

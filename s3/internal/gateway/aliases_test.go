@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -44,4 +47,42 @@ func TestCopyBetweenTwoKeysOfOneFileIsRefused(t *testing.T) {
 	for _, key := range []string{"run42/sample", "run42/other", "new/sample"} {
 		f.requireObject(key, "reads")
 	}
+}
+
+func TestDeleteIsRefusedAfterAHeadOfALinkToItsFile(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.requireSuccess(f.putObject("work/sample", "reads"), f.files.Symlink(ctx, "work", "latest"),
+		f.files.Symlink(ctx, "work/sample", "result"), f.files.Symlink(ctx, "work/sample", "second"))
+	for _, key := range []string{"result", "latest/sample"} {
+		f.headObject(key)
+		f.headObject("work/sample")
+		f.requireCode("AccessDenied", f.deleteObject("work/sample"))
+		f.requireObject(key, "reads")
+	}
+	f.headObject("result")
+	f.requireSuccess(f.deleteObject("second"), f.deleteObject("result"), f.deleteObject("work/sample"))
+	require.Equal(t, []string{"latest"}, f.listPaths())
+
+	f.requireSuccess(f.putObject("first", "reads"), f.files.Link(ctx, "first", "second"))
+	f.headObject("second")
+	f.requireSuccess(f.deleteObject("first"))
+	f.requireObject("second", "reads")
+}
+
+func TestExaminedKeysAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var examined examinedKeys
+		file := examinedFile{inode: 1}
+		for index := range 2 * maxKeysPerFile {
+			examined.recordRead(file, "runs", objectKey(fmt.Sprint(index)), false)
+		}
+		time.Sleep(examinationTimeout - time.Second)
+		require.Len(t, examined.listKeys(file), maxKeysPerFile)
+		time.Sleep(time.Second)
+		require.Empty(t, examined.listKeys(file))
+		for inode := range uint64(3 * maxExaminedFileCount) {
+			examined.recordRead(examinedFile{inode: inode}, "runs", "key", false)
+		}
+		require.LessOrEqual(t, len(examined.current)+len(examined.previous), 2*maxExaminedFileCount)
+	})
 }

@@ -1,5 +1,6 @@
 // Package gateway serves directories of a cluster as S3 buckets. versitygw implements the protocol, and this
-// package its backend on the Go API. All state is in the file system, so any gateway can serve any request.
+// package its backend on the Go API. All objects and uploads are in the file system, so any gateway can serve any
+// request.
 //
 // Invariant O1: a key shows a whole, saved, authenticated upload or its previous contents, and different bytes
 // never share an ETag through a stale attribute.
@@ -38,12 +39,14 @@ type fileBackend struct {
 	settings atomic.Pointer[config.S3Settings]
 	// downloadPermits bounds the response bodies, which outlive their requests' handlers.
 	downloadPermits *semaphore.Weighted
+	examined        examinedKeys
 }
 
 // bucket is one user's access to one bucket.
 type bucket struct {
-	ctx  context.Context
-	name string
+	backend *fileBackend
+	ctx     context.Context
+	name    string
 	// files acts as user, and cannot leave the bucket's directory.
 	files *client.Client
 	user  config.S3Key
@@ -64,6 +67,10 @@ func (f *fileBackend) openBucket(request context.Context, name string) (*bucket,
 	if err != nil {
 		return nil, err
 	}
+	return f.openBucketAs(user, name)
+}
+
+func (f *fileBackend) openBucketAs(user config.S3Key, name string) (*bucket, error) {
 	directory, isConfigured := f.settings.Load().Buckets[name]
 	if !isConfigured {
 		return nil, s3err.GetBucketErr(s3err.ErrNoSuchBucket, name)
@@ -73,7 +80,7 @@ func (f *fileBackend) openBucket(request context.Context, name string) (*bucket,
 	if isAbsent(err) {
 		return nil, s3err.GetBucketErr(s3err.ErrNoSuchBucket, name)
 	}
-	return &bucket{ctx: f.ctx, name: name, files: files, user: user}, err
+	return &bucket{backend: f, ctx: f.ctx, name: name, files: files, user: user}, err
 }
 
 func (f *fileBackend) openKey(request context.Context, name, key *string) (*bucket, objectKey, error) {

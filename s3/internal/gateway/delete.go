@@ -48,6 +48,11 @@ func (b *bucket) deleteFile(key objectKey) error {
 	if err == nil && !info.Mode().IsRegular() || err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
+	if err == nil {
+		if err := b.checkNotLinkTarget(key, info); err != nil {
+			return err
+		}
+	}
 	return b.files.Unlink(b.ctx, string(key))
 }
 

@@ -21,12 +21,18 @@ import (
 )
 
 // openObject returns the headers and bytes of one version (F1).
-func (f *fileBackend) openObject(request context.Context, name, key *string, versionID string) (*openedFile, error) {
+func (f *fileBackend) openObject(
+	request context.Context, name, key *string, versionID string, isDownload bool,
+) (*openedFile, error) {
 	b, parsed, err := f.openKey(request, name, key)
 	if err := cmp.Or(err, checkVersionID(versionID)); err != nil {
 		return nil, err
 	}
-	return b.openObject(parsed)
+	object, err := b.openObject(parsed)
+	if err == nil {
+		f.examined.recordRead(b.identifyFile(object.info), b.name, parsed, isDownload)
+	}
+	return object, err
 }
 
 func (b *bucket) openObject(key objectKey) (*openedFile, error) {
@@ -44,7 +50,7 @@ func (f *fileBackend) GetObject(request context.Context, input *s3.GetObjectInpu
 		return nil, s3err.GetAPIError(s3err.ErrSlowDown)
 	}
 	releasePermit := sync.OnceFunc(func() { f.downloadPermits.Release(1) })
-	output, err := f.openResponse(request, input)
+	output, err := f.openResponse(request, input, true)
 	if err != nil {
 		releasePermit()
 	} else {
@@ -54,10 +60,10 @@ func (f *fileBackend) GetObject(request context.Context, input *s3.GetObjectInpu
 }
 
 func (f *fileBackend) openResponse(
-	request context.Context, input *s3.GetObjectInput,
+	request context.Context, input *s3.GetObjectInput, isDownload bool,
 ) (_ *s3.GetObjectOutput, err error) {
 	defer convertError(&err)
-	object, err := f.openObject(request, input.Bucket, input.Key, aws.ToString(input.VersionId))
+	object, err := f.openObject(request, input.Bucket, input.Key, aws.ToString(input.VersionId), isDownload)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +149,7 @@ func (f *fileBackend) HeadObject(request context.Context, input *s3.HeadObjectIn
 		Bucket: input.Bucket, Key: input.Key, VersionId: input.VersionId, PartNumber: input.PartNumber,
 		Range: input.Range, ChecksumMode: input.ChecksumMode, IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch,
 		IfModifiedSince: input.IfModifiedSince, IfUnmodifiedSince: input.IfUnmodifiedSince,
-	})
+	}, false)
 	if object == nil {
 		return nil, err
 	}
@@ -166,7 +172,7 @@ func (f *fileBackend) GetObjectAttributes(
 	request context.Context, input *s3.GetObjectAttributesInput,
 ) (result s3response.GetObjectAttributesResponse, err error) {
 	defer convertError(&err)
-	object, err := f.openObject(request, input.Bucket, input.Key, aws.ToString(input.VersionId))
+	object, err := f.openObject(request, input.Bucket, input.Key, aws.ToString(input.VersionId), false)
 	if err != nil {
 		return result, err
 	}
@@ -185,7 +191,7 @@ func (f *fileBackend) GetObjectTagging(
 	request context.Context, name, key, versionID string,
 ) (_ map[string]string, err error) {
 	defer convertError(&err)
-	object, err := f.openObject(request, &name, &key, versionID)
+	object, err := f.openObject(request, &name, &key, versionID, false)
 	if err != nil {
 		return nil, err
 	}
