@@ -71,6 +71,7 @@ type Client struct {
 	// still serves gets.
 	puts, stamps, gets, slices *nodeTracker
 	prober                     *prober
+	machines                   *machineTracker
 	uploads, downloads         *transferWindow
 	// saturationTime is when an operation older than saturationDelay last progressed, or nil.
 	saturationTime atomic.Pointer[time.Time]
@@ -83,18 +84,20 @@ func New(options Options) *Client {
 	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	prober := &prober{pool: options.Pool, probes: make(map[string]probe)}
+	machines := newMachineTracker(options.Pool)
 	return &Client{
 		options:     options,
 		metrics:     newMetrics(options.Registerer),
 		hedgeBudget: &hedgeBudget{tokens: rate.NewLimiter(hedgeTokensPerSecond, hedgeTokenBurst)},
 		trialBudget: rate.NewLimiter(trialsPerSecond, trialBurst),
 		prober:      prober,
+		machines:    machines,
 		uploads:     newTransferWindow(options.Pool.GetWeights),
 		downloads:   newTransferWindow(options.Pool.GetWeights),
-		puts:        newNodeTracker(prober),
-		stamps:      newNodeTracker(prober),
-		gets:        newNodeTracker(prober),
-		slices:      newNodeTracker(prober),
+		puts:        newNodeTracker(prober, machines),
+		stamps:      newNodeTracker(prober, machines),
+		gets:        newNodeTracker(prober, machines),
+		slices:      newNodeTracker(prober, machines),
 	}
 }
 

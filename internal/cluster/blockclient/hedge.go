@@ -6,21 +6,22 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 )
 
 // A hedge tries a further node while a slow attempt stays in flight. It helps
 // if one node is slow, and adds load if all are, so an attempt is hedged only
 //   - when it becomes late, if Client.hedgeBudget allows;
-//   - when its node fails a probe, or is known to be hung;
+//   - when its node fails a probe, or is known to be hung or on a slow machine;
 //   - after trialDelay, if Client.trialBudget allows. A trial that succeeds
 //     quickly shows that the node is hung, although it answers probes;
 //   - after stalledFactor times the typical latency, and minStalledDelay.
 //
 // With maxFailedNodeCount hedged attempts in flight only the last rule applies:
 // so many unresponsive nodes point at overload, of them or of the client.
-// spare.go has the exception for writes. An attempt whose transfer is progressing also needs a trial of its
-// transferWindow.
+// Small writes with a timely acknowledgement are exempt, and spare.go has the exception for other writes.
+// An attempt whose transfer is progressing also needs a trial of its transferWindow.
 const (
 	maxFailedNodeCount = placement.CopyCount - 1
 
@@ -33,7 +34,7 @@ const (
 	hedgeTokensPerSecond = 20
 	hedgeTokenBurst      = 64
 	bytesPerHedgeToken   = 256 << 10
-	// At most one call in callsPerHedge is hedged early, after a burst of hedgeBurst.
+	// At most one call in callsPerHedge is hedged early without success, after a burst of hedgeBurst.
 	callsPerHedge = 10
 	hedgeBurst    = 4
 
@@ -81,7 +82,18 @@ func (b *hedgeBudget) takeHedge(byteCount int, now time.Time) bool {
 	return true
 }
 
-func (q *quorum) getLateDelay() time.Duration { return lateFactor*q.typicalLatency + lateMargin }
+// refundHedge cancels the charge for a hedge that has replaced its attempt in time. Under general overload few do.
+func (b *hedgeBudget) refundHedge() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.chargedCallCount = max(b.chargedCallCount-callsPerHedge, 0)
+}
+
+func getLateDelay(typicalLatency time.Duration) time.Duration {
+	return lateFactor*typicalLatency + lateMargin
+}
+
+func (q *quorum) getLateDelay() time.Duration { return getLateDelay(q.typicalLatency) }
 
 // getLatency returns the duration of a successful attempt, unless that is mostly CPU starvation of this process.
 func (q *quorum) getLatency(finished *attempt, now time.Time) time.Duration {
@@ -149,15 +161,18 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 func (q *quorum) isHedgingSuspended(running *attempt, now time.Time) bool {
 	// A latency includes handshakes and CPU starvation, which must not prolong the wait for a hung node.
 	isHung := running.observedAge >= trialDelay && q.tracker.isHung(running.node.ID, now)
+	// A timely acknowledgement shows that neither this client nor the whole cluster is slow.
+	isCheap := q.isSmall() && !q.timelyStartTime.IsZero()
 	return running.observedAge < q.getLateDelay() && !isHung ||
 		q.isWrite() && len(q.succeeded) == 0 && running.observedAge < unacknowledgedDelay ||
 		q.isRedirected != nil && q.isRedirected() ||
-		q.countHedgedAttempts() >= maxFailedNodeCount && running.observedAge < q.getStalledDelay()
+		q.countHedgedAttempts() >= maxFailedNodeCount && !isCheap && running.observedAge < q.getStalledDelay()
 }
 
 // isStalled reports whether a late attempt is hedged regardless of the budgets.
 func (q *quorum) isStalled(running *attempt, now time.Time) bool {
-	return !q.client.prober.isResponsive(running.node.Address, running.observedAge >= probeDelay) ||
+	return q.client.machines.isSlow(running.node, now) && !q.isSinglePass ||
+		!q.client.prober.isResponsive(running.node.Address, running.observedAge >= probeDelay) ||
 		q.tracker.isHung(running.node.ID, now) || running.observedAge >= q.getStalledDelay()
 }
 
@@ -167,7 +182,7 @@ func (q *quorum) getStalledDelay() time.Duration {
 
 func (q *quorum) countHedgedAttempts() (count int) {
 	for _, running := range q.inFlight {
-		if running.isHedged {
+		if running.isHedged && !running.isBypassed {
 			count++
 		}
 	}
@@ -179,6 +194,7 @@ func (q *quorum) takeHedgeToken(running *attempt, now time.Time) bool {
 	// A single pass would exclude a node that is merely late, and its caller
 	// would then transfer the whole block.
 	if !running.isLate && !q.isSinglePass && q.client.hedgeBudget.takeHedge(q.byteCount, now) {
+		running.isCharged = true
 		return true
 	}
 	if running.observedAge < trialDelay {
@@ -196,4 +212,27 @@ func (q *quorum) recordHungNodes(latency time.Duration, now time.Time) {
 			q.tracker.recordHang(running.node.ID, now)
 		}
 	}
+}
+
+// recordAbandonment follows the end of an attempt that was in flight when the operation ended.
+func (q *quorum) recordAbandonment(abandoned *attempt) {
+	c := q.client
+	bufpool.Put(abandoned.data)
+	if !abandoned.isPing {
+		c.metrics.abandonedAttempts.WithLabelValues(q.name).Inc()
+		c.metrics.abandonedBytes.WithLabelValues(q.name).Add(float64(q.countAbandonedBytes(abandoned)))
+	}
+	if abandoned.isHedged && q.timelyStartTime.After(abandoned.startTime) {
+		c.machines.recordOvertaken(abandoned.node)
+		if abandoned.isCharged {
+			c.hedgeBudget.refundHedge()
+		}
+	}
+}
+
+func (q *quorum) countAbandonedBytes(abandoned *attempt) int {
+	if q.window == nil || abandoned.progress.GetConnectionTime().IsZero() {
+		return 0
+	}
+	return q.byteCount
 }

@@ -170,3 +170,31 @@ func TestHedgeOfWriteSkipsCandidateThatWasFoundHung(t *testing.T) {
 	require.True(t, q.startAttempts(t.Context(), now))
 	require.Equal(t, nodes[4].ID, (<-q.results).node.ID)
 }
+
+func TestOnlyHedgesThatWinInTimeAreRefunded(t *testing.T) {
+	const callCount = 100
+	for replacementLatency, expectedCount := range map[time.Duration]int{
+		0: callCount, time.Hour: callCount/callsPerHedge + hedgeBurst - 1,
+	} {
+		cluster := newFakeCluster(t, placement.CopyCount, longTimeout)
+		client, owners, hedgeCount := cluster.client, cluster.GetMap().GetOwners(0), 0
+		client.hedgeBudget.tokens.SetLimit(rate.Inf)
+		for range callCount {
+			client.hedgeBudget.recordCall()
+			client.gets.medianLatencies[0] = time.Minute
+			q := &quorum{
+				operation: operation{requiredCount: 1, tracker: client.gets},
+				client:    client, clusterMap: cluster.GetMap(),
+			}
+			late := &attempt{node: owners[0], startTime: time.Now().Add(-2 * time.Hour)}
+			if late.isHedged = q.takeHedgeToken(late, time.Now()); late.isHedged {
+				hedgeCount++
+				q.recordResult(&attempt{
+					node: owners[1], startTime: time.Now().Add(-replacementLatency), isHedged: true,
+				})
+				q.recordAbandonment(late)
+			}
+		}
+		require.Equal(t, expectedCount, hedgeCount)
+	}
+}

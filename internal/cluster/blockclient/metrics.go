@@ -6,12 +6,15 @@ import (
 )
 
 type metrics struct {
-	putBytes       prometheus.Counter
-	fetchedBytes   prometheus.Counter
-	corruptCopies  prometheus.Counter
-	hedges         *prometheus.CounterVec
-	failedAttempts *prometheus.CounterVec
-	callSeconds    *prometheus.HistogramVec
+	putBytes          prometheus.Counter
+	fetchedBytes      prometheus.Counter
+	corruptCopies     prometheus.Counter
+	hedges            *prometheus.CounterVec
+	failedAttempts    *prometheus.CounterVec
+	bypasses          prometheus.Counter
+	abandonedAttempts *prometheus.CounterVec
+	abandonedBytes    *prometheus.CounterVec
+	callSeconds       *prometheus.HistogramVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -31,6 +34,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Attempts that were slow enough to justify trying a further node."), labels),
 		failedAttempts: factory.NewCounterVec(makeCounterOptions("failed_attempts_total",
 			"Attempts on one node that failed."), labels),
+		bypasses: factory.NewCounter(makeCounterOptions("bypasses_total",
+			"Pings before a large put that were slow enough to justify pinging a further node.")),
+		abandonedAttempts: factory.NewCounterVec(makeCounterOptions("abandoned_attempts_total",
+			"Attempts that were still in flight when their call ended."), labels),
+		abandonedBytes: factory.NewCounterVec(makeCounterOptions("abandoned_bytes_total",
+			"Payload bytes that abandoned attempts had sent or requested."), labels),
 		callSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "vulcan_client_block_call_seconds",
 			Help:    "Duration of block calls, with retries.",

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/backoff"
 	"github.com/vulcan-fs/vulcan/internal/base/block"
-	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -56,7 +55,9 @@ type attempt struct {
 	mapVersion ids.MapVersion
 	node       *placement.Node
 	startTime  time.Time
-	isLate     bool
+	// isPing is set if the attempt only precedes the call (late_binding.go).
+	isPing bool
+	isLate bool
 	// recheckTime is the earliest time at which to reconsider a hedge.
 	recheckTime time.Time
 	// observedAge is the age without the time for which this process was starved
@@ -64,7 +65,9 @@ type attempt struct {
 	observedAge time.Duration
 	// isHedged is set once another node may be tried instead of this one.
 	isHedged bool
-	progress rpc.Progress
+	// That hedge is the bypass of a ping if isBypassed, and has used Client.hedgeBudget if isCharged.
+	isBypassed, isCharged bool
+	progress              rpc.Progress
 	// data and err are set before the attempt is sent to quorum.results.
 	data []byte
 	err  error
@@ -85,10 +88,16 @@ type quorum struct {
 	untried   []*placement.Node
 	inFlight  []*attempt
 	succeeded []*placement.Node
-	data      []byte
+	// pinged holds the nodes that have answered a ping.
+	pinged []*placement.Node
+	data   []byte
+	// timelyStartTime is the latest start of an attempt that has succeeded without being late, or zero.
+	timelyStartTime time.Time
 	// typicalLatency is the median, or that of the latest success if it is higher.
 	// The first success alone would make the others late whenever queues differ.
 	typicalLatency time.Duration
+	// typicalPingLatency is the median, or that of the first answer if it is higher.
+	typicalPingLatency time.Duration
 	// lowestLatency is that of the fastest success.
 	lowestLatency time.Duration
 	// hasTrialToken lets the operation hedge each attempt that reaches trialDelay.
@@ -141,7 +150,7 @@ func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
 	err := q.waitForSuccess(ctx)
 	cancel()
 	for range q.inFlight {
-		bufpool.Put((<-q.results).data)
+		q.recordAbandonment(<-q.results)
 	}
 	c.metrics.callSeconds.WithLabelValues(op.name).Observe(time.Since(startTime).Seconds())
 	return q.data, err
@@ -170,6 +179,7 @@ func (q *quorum) waitForSuccess(ctx context.Context) error {
 		}
 		// A result that waits for a descheduled client is not its node's delay.
 		if len(q.results) == 0 {
+			q.bypassLatePings(now)
 			q.hedgeLateAttempts(now)
 		}
 		q.findLostDomains(now)
@@ -178,7 +188,7 @@ func (q *quorum) waitForSuccess(ctx context.Context) error {
 				return err
 			}
 		}
-		timer.Reset(min(time.Until(q.getNextEventTime(deadline.GetTime())), checkInterval-time.Since(checkTime)))
+		timer.Reset(min(time.Until(q.getNextEventTime(deadline.GetTime(), now)), checkInterval-time.Since(checkTime)))
 		select {
 		case finished := <-q.results:
 			if q.recordResult(finished); rpc.IsAdmissionRefusal(finished.err) {
@@ -220,11 +230,28 @@ func isAcknowledgementStale(acknowledger *placement.Node, candidates []*placemen
 func (q *quorum) startAttempts(ctx context.Context, now time.Time) bool {
 	expected := append(make([]*placement.Node, 0, placement.CopyCount), q.succeeded...)
 	addsCopy := func(node *placement.Node) bool { return q.addsCopy(node, expected) }
-	for _, running := range q.inFlight {
-		if !running.isHedged && !q.isInLostDomain(running.node) && addsCopy(running.node) {
-			expected = append(expected, running.node)
+	expectAttempts := func(isPing bool) {
+		for _, running := range q.inFlight {
+			if running.isPing == isPing && !running.isHedged && !q.isInLostDomain(running.node) &&
+				addsCopy(running.node) {
+				expected = append(expected, running.node)
+			}
 		}
 	}
+	startAt := func(index int) {
+		// A node of a lost domain is tried in case it is back, but nothing waits for it.
+		if !q.isInLostDomain(q.untried[index]) {
+			expected = append(expected, q.untried[index])
+		}
+		q.startAttempt(ctx, q.untried[index], now)
+		q.untried = slices.Delete(q.untried, index, index+1)
+	}
+	expectAttempts(false)
+	for len(expected) < q.requiredCount && len(q.untried) > 0 &&
+		containsNode(q.pinged, q.untried[0]) && addsCopy(q.untried[0]) {
+		startAt(0) // It has answered, so it precedes the pings in flight.
+	}
+	expectAttempts(true)
 	for len(expected) < q.requiredCount {
 		index := slices.IndexFunc(q.untried, addsCopy)
 		if index < 0 {
@@ -236,12 +263,7 @@ func (q *quorum) startAttempts(ctx context.Context, now time.Time) bool {
 				return addsCopy(node) && !node.Down && !q.tracker.isHung(node.ID, now)
 			}))
 		}
-		// A node of a lost domain is tried in case it is back, but nothing waits for it.
-		if !q.isInLostDomain(q.untried[index]) {
-			expected = append(expected, q.untried[index])
-		}
-		q.startAttempt(ctx, q.untried[index], now)
-		q.untried = slices.Delete(q.untried, index, index+1)
+		startAt(index)
 	}
 	q.nextPassTime = time.Time{}
 	return true
@@ -249,8 +271,12 @@ func (q *quorum) startAttempts(ctx context.Context, now time.Time) bool {
 
 func (q *quorum) startAttempt(ctx context.Context, node *placement.Node, now time.Time) {
 	version := q.clusterMap.Version()
-	started := &attempt{node: node, mapVersion: version, startTime: now}
+	started := &attempt{node: node, mapVersion: version, startTime: now, isPing: q.needsPing(node, now)}
 	q.inFlight = append(q.inFlight, started)
+	if started.isPing {
+		q.startPing(ctx, started)
+		return
+	}
 	q.tracker.beginAttempt(node.ID, now)
 	workerpool.Go(func() {
 		started.data, started.err = q.call(started.progress.Observe(ctx), version, node)
@@ -302,7 +328,7 @@ func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
 	return nil
 }
 
-func (q *quorum) getNextEventTime(deadline time.Time) time.Time {
+func (q *quorum) getNextEventTime(deadline, now time.Time) time.Time {
 	next := deadline
 	if !q.nextPassTime.IsZero() && q.nextPassTime.Before(next) {
 		next = q.nextPassTime
@@ -310,6 +336,10 @@ func (q *quorum) getNextEventTime(deadline time.Time) time.Time {
 	for _, running := range q.inFlight {
 		if hedgeTime := q.getHedgeTime(running); !running.isHedged && hedgeTime.Before(next) {
 			next = hedgeTime
+		}
+		if bypassTime := q.getBypassTime(running); running.isAwaitedPing() && bypassTime.After(now) &&
+			bypassTime.Before(next) {
+			next = bypassTime
 		}
 	}
 	return next
@@ -323,10 +353,20 @@ func (q *quorum) recordResult(finished *attempt) {
 		q.recordError(finished, now)
 		return
 	}
+	if finished.isPing {
+		q.recordPingAnswer(finished, now)
+		return
+	}
 	q.recordQueueingDelay(finished)
 	latency := q.getLatency(finished, now)
 	if !finished.isLate {
 		q.tracker.recordRecovery(finished.node.ID)
+	}
+	if now.Sub(finished.startTime) < q.getLateDelay() {
+		q.client.machines.recordAnswer(finished.node, now)
+		if finished.startTime.After(q.timelyStartTime) {
+			q.timelyStartTime = finished.startTime
+		}
 	}
 	q.lowestLatency = min(cmp.Or(q.lowestLatency, latency), latency)
 	// A success after a stall must not extend the wait for the others beyond trialDelay.

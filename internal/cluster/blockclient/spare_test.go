@@ -19,6 +19,7 @@ import (
 type proxiedNode struct {
 	*fakeNode
 	isStalled atomic.Bool
+	byteCount atomic.Int64
 }
 
 func (n *proxiedNode) forwardBytes(ctx context.Context, destination io.WriteCloser, source io.Reader) {
@@ -26,6 +27,7 @@ func (n *proxiedNode) forwardBytes(ctx context.Context, destination io.WriteClos
 	buffer := make([]byte, 32<<10)
 	for {
 		byteCount, readErr := source.Read(buffer)
+		n.byteCount.Add(int64(byteCount))
 		for n.isStalled.Load() && ctx.Err() == nil {
 			time.Sleep(10 * time.Millisecond)
 		}

@@ -43,7 +43,8 @@ const (
 // nodeTracker records how the nodes respond to one kind of call. It is a
 // circuit breaker that reorders candidates and never excludes one.
 type nodeTracker struct {
-	prober *prober
+	prober   *prober
+	machines *machineTracker
 
 	mu    sync.Mutex
 	nodes map[ids.NodeID]*nodeState
@@ -63,8 +64,8 @@ type nodeState struct {
 	hungUntil       time.Time
 }
 
-func newNodeTracker(prober *prober) *nodeTracker {
-	tracker := &nodeTracker{prober: prober, nodes: make(map[ids.NodeID]*nodeState)}
+func newNodeTracker(prober *prober, machines *machineTracker) *nodeTracker {
+	tracker := &nodeTracker{prober: prober, machines: machines, nodes: make(map[ids.NodeID]*nodeState)}
 	for class := range tracker.medianLatencies {
 		tracker.medianLatencies[class] = initialLatency + initialGroupLatency<<class
 	}
@@ -104,6 +105,12 @@ func (t *nodeTracker) endAttempt(id ids.NodeID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.getStateLocked(id).inFlightCount--
+}
+
+func (t *nodeTracker) hasAttempts(id ids.NodeID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.getStateLocked(id).inFlightCount > 0
 }
 
 // recordFailure notes a failed or late attempt. Attempts that overlap in time
@@ -157,8 +164,12 @@ func (t *nodeTracker) recordLatency(byteCount int, latency time.Duration) time.D
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	median := &t.medianLatencies[getSizeClass(byteCount)]
-	*median += time.Duration(cmp.Compare(latency, *median)) * (*median/medianStepDivisor + 1)
+	updateMedian(median, latency)
 	return *median
+}
+
+func updateMedian(median *time.Duration, sample time.Duration) {
+	*median += time.Duration(cmp.Compare(sample, *median)) * (*median/medianStepDivisor + 1)
 }
 
 func (t *nodeTracker) getMedianLatency(byteCount int) time.Duration {
@@ -169,13 +180,18 @@ func (t *nodeTracker) getMedianLatency(byteCount int) time.Duration {
 
 // getHealthRankLocked returns 0 for a healthy node and more for a worse one.
 func (t *nodeTracker) getHealthRankLocked(node *placement.Node, now time.Time) int {
+	isMachineSlow := t.machines.isSlow(node, now)
 	switch state := t.getStateLocked(node.ID); {
 	case node.Down:
-		return 2
+		return 3
+	case state.failureCount > 0 && isMachineSlow:
+		return 2 // Its machine has a ping, and probes would add to its load.
 	case state.failureCount > 0 && !t.prober.isResponsive(node.Address, state.failureCount >= failureThreshold):
 		// Probes, not calls, find out when a paused node is back.
-		return 2
+		return 3
 	case now.Before(state.avoidUntil) || now.Before(state.hungUntil):
+		return 2
+	case isMachineSlow:
 		return 1
 	default:
 		return 0
@@ -185,6 +201,7 @@ func (t *nodeTracker) getHealthRankLocked(node *placement.Node, now time.Time) i
 // sortByHealth moves unhealthy nodes to the end of nodes, and returns it.
 func (t *nodeTracker) sortByHealth(nodes []*placement.Node) []*placement.Node {
 	now := time.Now()
+	t.machines.recordBypasses(nodes[:min(len(nodes), placement.CopyCount)], now)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	slices.SortStableFunc(nodes, func(a, b *placement.Node) int {
@@ -202,6 +219,7 @@ func (t *nodeTracker) sortByLoad(owners []*placement.Node, blockLength int) {
 	first := owners[0]
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
 	now := time.Now()
+	t.machines.recordBypasses(owners, now)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	getLoad := func(node *placement.Node) int {

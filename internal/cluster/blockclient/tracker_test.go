@@ -8,7 +8,7 @@ import (
 )
 
 func TestNodeWithManyFailuresRecoversAfterSeveralTrials(t *testing.T) {
-	tracker, now := newNodeTracker(nil), time.Now()
+	tracker, now := newNodeTracker(nil, nil), time.Now()
 	for range 20 {
 		now = now.Add(time.Second)
 		tracker.recordFailure(1, now, now)

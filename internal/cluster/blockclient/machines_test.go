@@ -1,0 +1,47 @@
+package blockclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+)
+
+func TestUnansweredPingRanksTheNodesOfItsMachineLast(t *testing.T) {
+	client := newFakeCluster(t, placement.CopyCount, longTimeout).client
+	overtaken := &placement.Node{ID: 1, Address: "127.0.0.1:1", FailureDomain: "rack1"}
+	sibling := &placement.Node{ID: 2, Address: "127.0.0.1:2", FailureDomain: "rack1"}
+	otherHost := &placement.Node{ID: 3, Address: "127.0.0.2:1", FailureDomain: "rack1"}
+	otherDomain := &placement.Node{ID: 4, Address: "127.0.0.1:3", FailureDomain: "rack2"}
+	sortNodes := func() []*placement.Node {
+		return client.gets.sortByHealth([]*placement.Node{sibling, otherHost, otherDomain})
+	}
+	now := time.Now()
+	client.machines.pings[overtaken.ID] = &ping{startTime: now.Add(time.Hour), lateTime: now}
+	client.machines.recordOvertaken(overtaken)
+	require.Equal(t, []*placement.Node{otherHost, otherDomain, sibling}, sortNodes())
+	client.machines.recordAnswer(sibling, now)
+	require.Equal(t, []*placement.Node{sibling, otherHost, otherDomain}, sortNodes())
+}
+
+func TestSlowMachineIsAvoidedInProportionToItsDelay(t *testing.T) {
+	const excess = 100 * time.Millisecond
+	cluster := newFakeCluster(t, placement.CopyCount, longTimeout)
+	machines, node, now := cluster.client.machines, cluster.GetMap().GetStorageNode(1), time.Now()
+	late := &ping{startTime: now.Add(-excess), lateTime: now.Add(-excess), done: make(chan struct{})}
+	machines.pings[node.ID] = late
+	machines.recordOvertaken(node)
+	machines.runPing(node, late)
+	require.True(t, machines.isSlow(node, now.Add(avoidanceFactor*excess)))
+	require.False(t, machines.isSlow(node, time.Now().Add(maxMachineAvoidance)))
+
+	machines.medianLatency = time.Hour // The next ping is timely on any machine.
+	for range bypassesPerPing - 1 {
+		machines.recordBypasses([]*placement.Node{node}, now)
+	}
+	require.Empty(t, machines.pings)
+	machines.recordBypasses([]*placement.Node{node}, now)
+	require.Eventually(t, func() bool { return !machines.isSlow(node, now) }, longTimeout, time.Millisecond)
+}
