@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 )
 
@@ -19,4 +20,10 @@ func (n *Node) HandOverLeaderships() {
 	if err := n.host.HandOverLeaderships(ctx); err != nil {
 		n.options.Logger.Warn("stopping before all leaderships were transferred", "error", err)
 	}
+}
+
+// prepareTransfer implements the field of multiraft.Options. An overloaded node does not wait for its leases to
+// expire: their holders would then renew them more often, and add to its load.
+func (n *Node) prepareTransfer(group ids.GroupID) (isReady bool) {
+	return n.control.IsOverloaded() || n.shards.PrepareTransfer(group)
 }

@@ -162,7 +162,7 @@ func Start(options Options) (*Node, error) {
 		CacheBytes: options.CacheBytes,
 		// Every new control leader restarts the timers of dead sessions and storage nodes (G4).
 		StickyGroups:    []ids.GroupID{ids.ControlGroup},
-		PrepareTransfer: n.shards.PrepareTransfer, ObserveFollowerRead: n.shards.ObserveFollowerRead,
+		PrepareTransfer: n.prepareTransfer, ObserveFollowerRead: n.shards.ObserveFollowerRead,
 	})
 	if err != nil {
 		n.shards.Close()

@@ -279,6 +279,11 @@ func (host *Host) SetImpairedNodes(nodeIDs []ids.NodeID) {
 	host.executor.submit(func() { host.node.SetImpairedNodes(nodeIDs) })
 }
 
+// SetSlowNodes supplies the nodes that should get no further leadership. The host retains nodeIDs.
+func (host *Host) SetSlowNodes(nodeIDs []ids.NodeID) {
+	host.executor.submit(func() { host.node.SetSlowNodes(nodeIDs) })
+}
+
 // GetMinAppendLatency returns the duration of the fastest log append of the last seconds.
 // Load delays some appends, and a slow disk all.
 func (host *Host) GetMinAppendLatency() time.Duration { return host.appendLatency.getMinimum() }

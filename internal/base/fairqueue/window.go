@@ -258,6 +258,8 @@ func (w *Window) HasWaiters(flow Flow) bool {
 type Statistics struct {
 	SubmittedCount uint64
 	WaiterCount    int
+	// WaitingClientCount counts each client once for each of its users with a call that may start.
+	WaitingClientCount int
 	// Shares lists the users, and the clients with a weight, whose calls have waited since they were last idle.
 	Shares []ShareStatistics
 }
@@ -276,6 +278,7 @@ func (w *Window) GetStatistics() Statistics {
 	defer w.mu.Unlock()
 	statistics := Statistics{SubmittedCount: w.submittedCount, WaiterCount: w.scheduler.root.waiterCount}
 	for key, n := range w.scheduler.root.children {
+		statistics.WaitingClientCount += len(n.backlog)
 		if n.waiterCount > 0 || n.waitTime > 0 {
 			share := ShareStatistics{key.user, key.client, n.waiterCount, n.waitTime}
 			statistics.Shares = append(statistics.Shares, share)

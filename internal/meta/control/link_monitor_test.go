@@ -26,6 +26,8 @@ type linkScenario struct {
 	editLink              func(*controlpb.LinkReport)
 	stoppedID, slowDiskID uint32
 	callRates             map[uint32]int64
+	// editReport, if not nil, is applied last.
+	editReport func(*controlpb.ReportLinksRequest)
 
 	expectedImpaired []uint32
 	expectedProblem  string
@@ -62,6 +64,9 @@ func (f *linkFixture) sendReport(source uint32, scenario linkScenario) {
 			scenario.editLink(link)
 		}
 		report.Links = append(report.Links, link)
+	}
+	if scenario.editReport != nil {
+		scenario.editReport(report)
 	}
 	if source != scenario.stoppedID {
 		f.links.RecordReport(key, report)
@@ -152,6 +157,7 @@ var linkScenarios = map[string]linkScenario{
 	"stopped node": {nodeCount: 3, stoppedID: 2},
 	"overloaded node": {
 		nodeCount: 3, editLink: setLatency(time.Second), isAffected: func(_, target uint32) bool { return target == 2 },
+		callRates: map[uint32]int64{1: 100, 2: 300, 3: 100},
 	},
 	"delayed node with a high call rate": {
 		nodeCount: 3, isAffected: selectLinksOf(2), editLink: setLatency(200 * time.Millisecond),

@@ -95,6 +95,7 @@ func (l *leader) reconcileMap(editor *membership.Editor) error {
 	l.updateMetadataFullness(editor)
 	l.reconcileMetadataImpairments(editor)
 	l.load.RecordReports(current.Groups, l.getElapsed())
+	l.load.RecordDiagnosis(l.links.GetDiagnosis())
 	l.busyShardIDs.Store(l.load.ListBusyShards())
 	if shards := editor.RebalanceGroups(current, &l.load); len(shards) > 0 {
 		l.logger.Info("moving leaders off overloaded metadata nodes", "shards", shards)

@@ -3,11 +3,14 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/processors"
 	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
@@ -52,16 +55,32 @@ func (s *Service) receiveLinkReport(
 // ProbeLinks probes the metadata nodes, and reports the results to them, until ctx ends.
 func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
 	var callMeter rateMeter
+	var starvationMeter processors.StarvationMeter
+	var timer sync.WaitGroup
+	timer.Go(func() { starvationMeter.RunTimer(ctx) })
+	defer timer.Wait()
 	server := s.options.Client.Endpoint().Server
 	linkprobe.RunOnMetadataNode(ctx, s.options.Client, func() *controlpb.ReportLinksRequest {
 		cutClients := s.links.GetDiagnosis().CutClients
+		admission, _ := server.GetAdmissionStatistics()
+		rate := callMeter.measureRate(server.GetLimitedCallCount(), time.Now())
 		return &controlpb.ReportLinksRequest{
 			CutClients: cutClients[:min(len(cutClients), problem.MaxListedNames)],
 			NodeId:     uint32(host.GetNodeID()), DiskLatencyNanoseconds: int64(host.GetMinAppendLatency()),
-			CallsPerSecond: callMeter.measureRate(server.GetLimitedCallCount(), time.Now()),
+			CallsPerSecond: rate, StarvedPercent: starvationMeter.TakePercent(),
+			QueueDelayNanoseconds: int64(estimateQueueDelay(admission.WaitingClientCount, rate)),
 		}
 	})
 }
+
+// estimateQueueDelay returns the wait of a client with one call. Clients take turns, so the long queue of
+// one client does not count.
+func estimateQueueDelay(waitingClientCount int, callsPerSecond int64) time.Duration {
+	return time.Duration(waitingClientCount) * time.Second / time.Duration(max(callsPerSecond, nodehealth.MinBusyRate))
+}
+
+// IsOverloaded reports whether the load of this node makes it far slower than the others.
+func (s *Service) IsOverloaded() bool { return s.isOverloaded.Load() }
 
 // MonitorLinks tells host which nodes are impaired, until ctx ends. They are those of the map,
 // or those of this node's diagnosis while the control leader, who writes the map, is impaired or missing.
@@ -80,7 +99,8 @@ func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
 			}
 		}
 		diagnosis := s.links.Update(current.Record(), controlLeaderID, leaderIDs)
-		var impairedIDs []ids.NodeID
+		s.isOverloaded.Store(slices.Contains(diagnosis.OverloadedIDs, uint32(host.GetNodeID())))
+		var impairedIDs, slowIDs []ids.NodeID
 		for _, node := range current.Record().Metadata.Nodes {
 			isImpaired := node.Impairment != ""
 			if controlLeaderID == 0 || diagnosis.Impairments[controlLeaderID].NodeID != 0 {
@@ -88,9 +108,12 @@ func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
 			}
 			if isImpaired {
 				impairedIDs = append(impairedIDs, ids.NodeID(node.Id))
+			} else if slices.Contains(diagnosis.SlowIDs, node.Id) {
+				slowIDs = append(slowIDs, ids.NodeID(node.Id))
 			}
 		}
 		host.SetImpairedNodes(impairedIDs)
+		host.SetSlowNodes(slowIDs)
 	}
 }
 

@@ -102,6 +102,8 @@ type Service struct {
 	metrics *metrics
 	links   *nodehealth.LinkMonitor
 	relay   renewalRelay
+	// isOverloaded is from the latest diagnosis of links.
+	isOverloaded atomic.Bool
 	// group is nil until the node has a replica, and leader unless it leads.
 	group  atomic.Pointer[multiraft.Group]
 	leader atomic.Pointer[leader]

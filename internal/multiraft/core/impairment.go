@@ -20,19 +20,26 @@ const (
 	// A leader may be unable to learn that it is impaired, or to complete a transfer. The
 	// first unimpaired voter then campaigns after takeoverTicks, the second after twice that.
 	takeoverTicks = 10
-	// impairedElectionFactor multiplies the election timeout of an impaired node.
+	// impairedElectionFactor multiplies the election timeout of an impaired node, and a slow node's takeover delay.
 	impairedElectionFactor = 3
 )
 
 // SetImpairedNodes replaces the list of impaired nodes, which the node retains.
 func (node *Node) SetImpairedNodes(nodeIDs []ids.NodeID) { node.impairedNodes = nodeIDs }
 
+// SetSlowNodes replaces the list of nodes that keep their leaderships but should get no more. The node retains it.
+func (node *Node) SetSlowNodes(nodeIDs []ids.NodeID) { node.slowNodes = nodeIDs }
+
+func (node *Node) isReplicaSlow(replicaID uint64) bool {
+	return slices.Contains(node.slowNodes, getNodeOf(replicaID))
+}
+
 func (node *Node) isReplicaImpaired(replicaID uint64) bool {
 	return slices.Contains(node.impairedNodes, getNodeOf(replicaID))
 }
 
 // transferFromImpairedNode chooses at random among the voters that keep up, so that
-// the node's groups spread.
+// the node's groups spread. A slow voter is the last choice.
 func (r *replica) transferFromImpairedNode() {
 	var targetIDs []uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -41,6 +48,9 @@ func (r *replica) transferFromImpairedNode() {
 			targetIDs = append(targetIDs, id)
 		}
 	})
+	if fastIDs := slices.DeleteFunc(slices.Clone(targetIDs), r.node.isReplicaSlow); len(fastIDs) > 0 {
+		targetIDs = fastIDs
+	}
 	if len(targetIDs) > 0 {
 		r.transferAtOnce(targetIDs[r.node.options.Random.IntN(len(targetIDs))])
 	}
@@ -56,6 +66,9 @@ func (r *replica) tickTakeover() {
 	node := r.node
 	if !node.isReplicaImpaired(r.leaderID) || node.isReplicaImpaired(r.id) || !r.isVoter(r.id) || !r.canCampaign() {
 		r.election.impairedLeaderTicks = 0
+		return
+	}
+	if node.isReplicaSlow(r.id) && node.tickCount%impairedElectionFactor != 0 {
 		return
 	}
 	delayTicks := takeoverTicks

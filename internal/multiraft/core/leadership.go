@@ -247,7 +247,7 @@ func (r *replica) chooseSuccessor() uint64 {
 		}
 		for _, f := range r.listRemainingVoters() {
 			if getNodeOf(f.id) == ids.NodeID(member.Node) && f.caughtUpTicks >= stableTicks &&
-				!r.node.isReplicaImpaired(f.id) {
+				!r.node.isReplicaImpaired(f.id) && (!isMember || !r.node.isReplicaSlow(f.id)) {
 				return f.id
 			}
 		}

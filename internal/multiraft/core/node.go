@@ -102,6 +102,7 @@ type Node struct {
 	fullness       Fullness
 
 	impairedNodes []ids.NodeID
+	slowNodes     []ids.NodeID
 	isShortOfCPU  bool
 
 	// isStopping is true since handoverTick.

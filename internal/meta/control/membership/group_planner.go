@@ -60,10 +60,15 @@ func (e *Editor) RebalanceGroups(current nodehealth.Snapshot, load *LeaderLoad) 
 			applyPlan(id, planned)
 		}
 	}
+	moveShard := func(id int, planned []uint32) {
+		applyPlan(id, planned)
+		movedShards = append(movedShards, id)
+	}
 	for _, node := range planner.layout.Nodes {
-		if id, planned := planner.offloadNode(node.Id, current); planned != nil {
-			applyPlan(id, planned)
-			movedShards = append(movedShards, id)
+		if slices.Contains(load.diagnosis.OverloadedIDs, node.Id) {
+			planner.isolateHottestShard(node.Id, current, moveShard)
+		} else if id, planned := planner.offloadNode(node.Id, current); planned != nil {
+			moveShard(id, planned)
 		}
 	}
 	return movedShards
@@ -227,7 +232,7 @@ func (p *groupPlanner) balanceLeaders(group int, members []uint32) []uint32 {
 		return cmp.Compare(p.leaderCounts[a], p.leaderCounts[b])
 	})
 	if p.leaderCounts[members[0]]-p.leaderCounts[target] <= 1 || p.load.isPinned(group) ||
-		p.nodeRates[target]+p.load.getRate(group) > p.overloadRate/overloadFactor {
+		!p.canTakeLeadership(target) || p.nodeRates[target]+p.load.getRate(group) > p.overloadRate/overloadFactor {
 		return nil
 	}
 	return moveToFront(members, target)

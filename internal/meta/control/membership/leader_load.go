@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -31,6 +32,7 @@ type LeaderLoad struct {
 	groups map[int]*groupLoad
 	// overloadTimes has the start of each node's present overload.
 	overloadTimes map[uint32]time.Duration
+	diagnosis     nodehealth.LinkDiagnosis
 }
 
 type groupLoad struct {
@@ -64,6 +66,14 @@ func (l *LeaderLoad) RecordReports(reports []*controlpb.GroupReport, now time.Du
 		}
 		group.report, group.reportedAt = report, now
 	}
+}
+
+// RecordDiagnosis tells the planner which nodes are slow.
+func (l *LeaderLoad) RecordDiagnosis(diagnosis nodehealth.LinkDiagnosis) { l.diagnosis = diagnosis }
+
+// canTakeLeadership reports whether a group should move to the node with the given id.
+func (p *groupPlanner) canTakeLeadership(id uint32) bool {
+	return p.canLead(id) && !slices.Contains(p.load.diagnosis.SlowIDs, id)
 }
 
 func (l *LeaderLoad) getRate(group int) float64 {
@@ -124,7 +134,7 @@ func (p *groupPlanner) offloadNode(source uint32, current nodehealth.Snapshot) (
 		rate := p.load.getRate(group)
 		for _, target := range p.layout.Groups[group].NodeIds {
 			peakRate := max(p.nodeRates[source]-rate, p.nodeRates[target]+rate)
-			if p.canLead(target) && peakRate < bestPeakRate {
+			if p.canTakeLeadership(target) && peakRate < bestPeakRate {
 				bestGroup, members, bestPeakRate = group, moveToFront(p.layout.Groups[group].NodeIds, target), peakRate
 			}
 		}
@@ -134,6 +144,33 @@ func (p *groupPlanner) offloadNode(source uint32, current nodehealth.Snapshot) (
 		delete(p.load.overloadTimes, source)
 	}
 	return bestGroup, members
+}
+
+// isolateHottestShard moves the other shards off a node whose load makes it slow, so that their calls leave its queues.
+// Each goes to its least loaded replica, unless that would get nearly the load of source.
+func (p *groupPlanner) isolateHottestShard(
+	source uint32, current nodehealth.Snapshot, moveShard func(group int, members []uint32),
+) {
+	var groups []int
+	for group := 1; group < len(p.layout.Groups); group++ {
+		if p.getExpectedLeader(group, current) == source {
+			groups = append(groups, group)
+		}
+	}
+	slices.SortStableFunc(groups, func(a, b int) int { return cmp.Compare(p.load.getRate(b), p.load.getRate(a)) })
+	maxTargetRate := maxRemainingLoad * p.nodeRates[source]
+	for _, group := range groups[min(1, len(groups)):] {
+		members := p.layout.Groups[group].NodeIds
+		targets := slices.DeleteFunc(slices.Clone(members), func(id uint32) bool {
+			return id == source || !p.canTakeLeadership(id) || p.nodeRates[id]+p.load.getRate(group) >= maxTargetRate
+		})
+		if len(targets) == 0 || p.load.isPinned(group) || !current.IsGroupSettled(group) {
+			continue
+		}
+		target := slices.MinFunc(targets, func(a, b uint32) int { return cmp.Compare(p.nodeRates[a], p.nodeRates[b]) })
+		p.load.groups[group].pinnedUntil = p.load.now + minLeaderResidence
+		moveShard(group, moveToFront(members, target))
+	}
 }
 
 // moveToFront returns a copy of members in which leader has changed places with the first.

@@ -14,7 +14,9 @@ import (
 
 // runUnderLoad plans 12 nodes for five minutes. getRate gets the index of a shard among those
 // that node 2 leads at first, or -1. It returns the leader moves and the highest load at the end.
-func runUnderLoad(getRate func(index int) uint64, impairedID uint32) (moveCount int, peakRate uint64) {
+func runUnderLoad(
+	getRate func(index int) uint64, impairedID uint32, diagnosis nodehealth.LinkDiagnosis,
+) (moveCount int, peakRate uint64) {
 	layout := newLayout(12, 0)
 	current := nodehealth.Snapshot{ClusterMap: &controlpb.ClusterMap{Version: 1, Metadata: layout}}
 	current.IsMetadataUp = slices.Repeat([]bool{true}, len(layout.Nodes))
@@ -45,6 +47,9 @@ func runUnderLoad(getRate func(index int) uint64, impairedID uint32) (moveCount 
 		}
 		peakRate = slices.Max(slices.Collect(maps.Values(nodeRates)))
 		load.RecordReports(current.Groups, now)
+		if now >= 4*time.Second {
+			load.RecordDiagnosis(diagnosis)
+		}
 		editor := NewEditor(current.ClusterMap)
 		editor.RebalanceGroups(current, &load)
 		for id, group := range editor.Next.Metadata.Groups {
@@ -77,9 +82,26 @@ func TestLoadMovesFewLeaders(t *testing.T) {
 					return test.hotRate
 				}
 				return test.coldRate
-			}, test.impairedID)
+			}, test.impairedID, nodehealth.LinkDiagnosis{})
 			require.Equal(t, test.expectedMoveCount, moveCount)
 			require.Equal(t, test.expectedPeakRate, peakRate)
 		})
 	}
+}
+
+func TestOverloadedNodeKeepsOnlyItsHottestShard(t *testing.T) {
+	getRate := func(index int) uint64 {
+		if index == 1 {
+			return 20000
+		}
+		return 500
+	}
+	diagnosis := nodehealth.LinkDiagnosis{SlowIDs: []uint32{2}, OverloadedIDs: []uint32{2}}
+	moveCount, peakRate := runUnderLoad(getRate, 0, diagnosis)
+	require.EqualValues(t, 20000, peakRate)
+	require.LessOrEqual(t, moveCount, 4, "three shards leave, and one more move evens the counts of the other nodes")
+
+	diagnosis.SlowIDs = []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
+	moveCount, _ = runUnderLoad(getRate, 0, diagnosis)
+	require.Zero(t, moveCount, "no shard moves to a slow node")
 }

@@ -1,7 +1,6 @@
 package nodehealth
 
 import (
-	"cmp"
 	"hash/crc32"
 	"maps"
 	"slices"
@@ -69,6 +68,7 @@ type nodeHistory struct {
 	// These are the last times at which the node had no fault, had one or was down, and was impaired in the map.
 	faultFreeAt, unhealthyAt, impairedAt time.Duration
 	recurrenceCount                      int
+	slowness                             slownessHistory
 }
 
 // LinkDiagnosis is immutable.
@@ -76,6 +76,8 @@ type LinkDiagnosis struct {
 	// Impairments has the nodes that the map should mark. RecoveringIDs are those without a present fault.
 	Impairments               map[uint32]MetadataFault
 	RunningIDs, RecoveringIDs []uint32
+	// SlowIDs should get no further leadership. OverloadedIDs are those of them whose load is the cause.
+	SlowIDs, OverloadedIDs []uint32
 	// These are sorted descriptions.
 	CutClients, SlowClients, FailedStorageLinks, LossyBusyNodes []string
 	// RelayedCutClients are the CutClients of the healthy nodes, whose reports may not reach this one.
@@ -128,7 +130,10 @@ func (m *LinkMonitor) Update(
 	m.selectFullObserversLocked()
 	evidence := m.collectLoadEvidenceLocked()
 	analysis := newLinkAnalysis(clusterMap.Metadata, m.listObservationsLocked(), leaderIDs, evidence)
-	diagnosis := m.diagnoseNodesLocked(analysis, analysis.findFaults(controlLeaderID))
+	faults := analysis.findFaults(controlLeaderID)
+	slow := m.findSlowNodesLocked(analysis)
+	diagnosis := m.diagnoseNodesLocked(analysis, append(faults, slow.faults...))
+	diagnosis.SlowIDs, diagnosis.OverloadedIDs = slow.slowIDs, slow.overloadedIDs
 	diagnosis.CutClients, diagnosis.SlowClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
 	diagnosis.FailedStorageLinks = listFailedStorageLinks(clusterMap, analysis.clients)
 	diagnosis.LossyBusyNodes = analysis.listLossyBusyNodes()
@@ -176,12 +181,11 @@ func (m *LinkMonitor) diagnoseNodesLocked(analysis *linkAnalysis, faults []Metad
 		}
 		nodeCount++
 		index := slices.IndexFunc(faults, func(fault MetadataFault) bool { return fault.NodeID == node.Id })
-		history := cmp.Or(m.nodes[node.Id], &nodeHistory{faultFreeAt: m.now, unhealthyAt: m.now})
-		m.nodes[node.Id] = history
+		history := m.getHistoryLocked(node.Id)
 		history.recordState(m.now, index >= 0, slices.Contains(analysis.runningIDs, node.Id), node.Impairment != "")
 		switch {
 		case node.Impairment == "":
-			if m.now-history.faultFreeAt > NodeConfirmationDelay {
+			if m.now-history.faultFreeAt > NodeConfirmationDelay || index >= 0 && faults[index].IsSlowness {
 				unmarked = append(unmarked, faults[index])
 			}
 		case index >= 0:
@@ -196,6 +200,13 @@ func (m *LinkMonitor) diagnoseNodesLocked(analysis *linkAnalysis, faults []Metad
 		diagnosis.Impairments[fault.NodeID] = fault
 	}
 	return diagnosis
+}
+
+func (m *LinkMonitor) getHistoryLocked(id uint32) *nodeHistory {
+	if m.nodes[id] == nil {
+		m.nodes[id] = &nodeHistory{faultFreeAt: m.now, unhealthyAt: m.now}
+	}
+	return m.nodes[id]
 }
 
 func (h *nodeHistory) recordState(now time.Duration, hasFault, isRunning, isImpaired bool) {

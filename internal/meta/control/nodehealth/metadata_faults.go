@@ -49,6 +49,8 @@ type MetadataFault struct {
 	Reason string
 	// MayBeDistance is set if the node may be healthy, in another site.
 	MayBeDistance bool
+	// IsSlowness is set for a fault of slow_nodes.go, which needs no further confirmation.
+	IsSlowness bool
 }
 
 // linkAnalysis holds the state of every link that was probed.
@@ -187,7 +189,7 @@ func (a *linkAnalysis) findMostReportedNode() (fault MetadataFault) {
 		}
 		if badLinkCounts = append(badLinkCounts, badLinkCount); reporterCount > highestCount {
 			highestCount = reporterCount
-			fault = MetadataFault{id, linkStateReasons[worstState], worstState == linkSlow}
+			fault.NodeID, fault.Reason, fault.MayBeDistance = id, linkStateReasons[worstState], worstState == linkSlow
 		}
 	}
 	requiredCount := min(len(observers)/observersPerReporter, maxReporterCount)

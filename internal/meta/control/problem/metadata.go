@@ -46,7 +46,7 @@ func (p *List) CheckMetadata(current nodehealth.Snapshot) {
 
 // CheckLinks marks the impaired nodes that run as up in current: one may lack only its link to this leader.
 func (p *List) CheckLinks(current nodehealth.Snapshot, diagnosis nodehealth.LinkDiagnosis) {
-	var faulty, distant, recovering []string
+	var faulty, distant, slow, recovering []string
 	for index, node := range current.ClusterMap.GetMetadata().GetNodes() {
 		fault, isImpaired := diagnosis.Impairments[node.Id]
 		if !isImpaired || !current.IsMetadataUp[index] && !slices.Contains(diagnosis.RunningIDs, node.Id) {
@@ -58,6 +58,8 @@ func (p *List) CheckLinks(current nodehealth.Snapshot, diagnosis nodehealth.Link
 			recovering = append(recovering, label)
 		case fault.MayBeDistance:
 			distant = append(distant, label)
+		case fault.IsSlowness:
+			slow = append(slow, label)
 		default:
 			faulty = append(faulty, label)
 		}
@@ -65,6 +67,8 @@ func (p *List) CheckLinks(current nodehealth.Snapshot, diagnosis nodehealth.Link
 	const action = "keep them running, since they still vote; check their links, MTU, firewalls and disks"
 	ReportNames(p.AddError, "metadata nodes are impaired, and others lead their groups", faulty, action)
 	ReportNames(p.AddWarning, "metadata nodes are distant or impaired, and others lead their groups", distant, action)
+	ReportNames(p.AddWarning, "metadata nodes are slow, and others lead their groups", slow,
+		"keep them running, since they still vote; check their steal time, CPU quota and other processes")
 	ReportNames(p.AddWarning, "metadata nodes were impaired recently", recovering,
 		"wait; their leaderships return by themselves")
 	ReportNames(p.AddWarning, "metadata nodes lose packets under a high load", diagnosis.LossyBusyNodes,

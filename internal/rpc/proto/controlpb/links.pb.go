@@ -243,8 +243,12 @@ type ReportLinksRequest struct {
 	CutClients []string `protobuf:"bytes,6,rep,name=cut_clients,json=cutClients,proto3" json:"cut_clients,omitempty"`
 	// The rate of the client calls that a metadata node has received since its previous report.
 	CallsPerSecond int64 `protobuf:"varint,7,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The share of that time in which the node could not run, because of steal time, a CPU quota or a stop.
+	StarvedPercent uint32 `protobuf:"varint,20,opt,name=starved_percent,json=starvedPercent,proto3" json:"starved_percent,omitempty"`
+	// How long a client with one call waits for its admission.
+	QueueDelayNanoseconds int64 `protobuf:"varint,21,opt,name=queue_delay_nanoseconds,json=queueDelayNanoseconds,proto3" json:"queue_delay_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReportLinksRequest) Reset() {
@@ -326,6 +330,20 @@ func (x *ReportLinksRequest) GetCallsPerSecond() int64 {
 	return 0
 }
 
+func (x *ReportLinksRequest) GetStarvedPercent() uint32 {
+	if x != nil {
+		return x.StarvedPercent
+	}
+	return 0
+}
+
+func (x *ReportLinksRequest) GetQueueDelayNanoseconds() int64 {
+	if x != nil {
+		return x.QueueDelayNanoseconds
+	}
+	return 0
+}
+
 type ReportLinksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client should keep probing all metadata nodes.
@@ -390,7 +408,7 @@ const file_controlpb_links_proto_rawDesc = "" +
 	"has_failed\x18\x02 \x01(\bR\thasFailed\x126\n" +
 	"\x17min_latency_nanoseconds\x18\x03 \x01(\x03R\x15minLatencyNanoseconds\x128\n" +
 	"\x18mean_latency_nanoseconds\x18\x04 \x01(\x03R\x16meanLatencyNanoseconds\x129\n" +
-	"\bsegments\x18\x05 \x01(\v2\x1d.vulcan.control.SegmentCountsR\bsegments\"\xb9\x02\n" +
+	"\bsegments\x18\x05 \x01(\v2\x1d.vulcan.control.SegmentCountsR\bsegments\"\x9a\x03\n" +
 	"\x12ReportLinksRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +
 	"\thost_name\x18\x02 \x01(\tR\bhostName\x120\n" +
@@ -399,7 +417,9 @@ const file_controlpb_links_proto_rawDesc = "" +
 	"\x17unreachable_storage_ids\x18\x05 \x03(\rR\x15unreachableStorageIds\x12\x1f\n" +
 	"\vcut_clients\x18\x06 \x03(\tR\n" +
 	"cutClients\x12(\n" +
-	"\x10calls_per_second\x18\a \x01(\x03R\x0ecallsPerSecond\"?\n" +
+	"\x10calls_per_second\x18\a \x01(\x03R\x0ecallsPerSecond\x12'\n" +
+	"\x0fstarved_percent\x18\x14 \x01(\rR\x0estarvedPercent\x126\n" +
+	"\x17queue_delay_nanoseconds\x18\x15 \x01(\x03R\x15queueDelayNanoseconds\"?\n" +
 	"\x13ReportLinksResponse\x12(\n" +
 	"\x10is_full_observer\x18\x01 \x01(\bR\x0eisFullObserverB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 

@@ -99,6 +99,8 @@ func (m *ReportLinksRequest) CloneVT() *ReportLinksRequest {
 	r.HostName = m.HostName
 	r.DiskLatencyNanoseconds = m.DiskLatencyNanoseconds
 	r.CallsPerSecond = m.CallsPerSecond
+	r.StarvedPercent = m.StarvedPercent
+	r.QueueDelayNanoseconds = m.QueueDelayNanoseconds
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*LinkReport, len(rhs))
 		for k, v := range rhs {
@@ -280,6 +282,12 @@ func (this *ReportLinksRequest) EqualVT(that *ReportLinksRequest) bool {
 		}
 	}
 	if this.CallsPerSecond != that.CallsPerSecond {
+		return false
+	}
+	if this.StarvedPercent != that.StarvedPercent {
+		return false
+	}
+	if this.QueueDelayNanoseconds != that.QueueDelayNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -518,6 +526,20 @@ func (m *ReportLinksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueueDelayNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayNanoseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.StarvedPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StarvedPercent))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.CallsPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallsPerSecond))
 		i--
@@ -726,6 +748,12 @@ func (m *ReportLinksRequest) SizeVT() (n int) {
 	}
 	if m.CallsPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallsPerSecond))
+	}
+	if m.StarvedPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StarvedPercent))
+	}
+	if m.QueueDelayNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1355,6 +1383,44 @@ func (m *ReportLinksRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CallsPerSecond |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StarvedPercent", wireType)
+			}
+			m.StarvedPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StarvedPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayNanoseconds", wireType)
+			}
+			m.QueueDelayNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,9 +1,12 @@
 package raftcluster
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 const impairmentDuration = 30 * time.Second
@@ -56,4 +59,31 @@ func TestImpairedNodeLeadsIfNoOtherCan(t *testing.T) {
 		s.Requiref(s.Now()-startTime < impairmentDuration/3, "the commit took %s", s.Now()-startTime)
 		s.nodes[0].start()
 	})
+}
+
+func (s *script) requireSlowNodeIsSkipped(slowIndex int, isLeaderAware bool) {
+	leader := s.FindLeader(0).Node
+	observers := s.listOtherNodes(leader)
+	slow := observers[slowIndex]
+	for _, node := range s.nodes {
+		node.host.process.After(0, func() {
+			node.host.submitInput(func() { node.host.core.SetSlowNodes([]ids.NodeID{slow.id}) })
+		})
+	}
+	if s.Sleep(time.Second); isLeaderAware {
+		observers = s.nodes
+	}
+	s.markImpaired(leader, observers...)
+	s.requireLeaderReplaced(leader)
+	s.Requiref(s.FindLeader(0).Node != slow, "the slow node %d leads", slow.id)
+}
+
+func TestSlowNodeDoesNotSucceedAnImpairedLeader(t *testing.T) {
+	for _, isLeaderAware := range []bool{true, false} {
+		for slowIndex := range 2 {
+			t.Run(fmt.Sprint(isLeaderAware, slowIndex), func(t *testing.T) {
+				runScript(t, func(s *script) { s.requireSlowNodeIsSkipped(slowIndex, isLeaderAware) })
+			})
+		}
+	}
 }
