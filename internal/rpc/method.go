@@ -50,6 +50,8 @@ type descriptor struct {
 	decodeResponseBytes func(request []byte) int
 	// isDirect is set by WithoutTunnel.
 	isDirect bool
+	// sharesBulkConnection is set by SharingBulkConnection.
+	sharesBulkConnection bool
 }
 
 func (d *descriptor) makeHeader(kind frameKind, pool *Pool) header {

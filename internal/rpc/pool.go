@@ -88,7 +88,7 @@ func (p *Pool) acquireConnection(
 func (p *Pool) waitForConnection(
 	ctx context.Context, address string, method *descriptor, t transfer,
 ) (*clientConnection, error) {
-	route := p.getRoute(address, method.lane)
+	route := p.getRoute(address, p.chooseLane(address, method))
 	if method.isDirect {
 		route.proxyAddress = ""
 	}

@@ -77,6 +77,7 @@ type Client struct {
 	saturationTime atomic.Pointer[time.Time]
 	// maxWriteEpoch is the highest epoch that Put or Stamp has received, or 0.
 	maxWriteEpoch atomic.Uint64
+	locations     locationCache
 }
 
 // New returns a client. It has no background work and needs no Close.

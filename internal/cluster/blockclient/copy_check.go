@@ -5,33 +5,68 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
 const (
-	// checkTimeout is how long a node may take to show one batch of copies.
+	// checkTimeout is how long a check waits for a node to show one batch of copies.
 	checkTimeout = 2 * time.Second
-	// After checkHedgeDelay the other candidates are asked too. A put has probably bypassed an owner that is slow.
+	// After checkHedgeDelay the other candidates are asked too. They may have a copy, and otherwise can take one.
 	checkHedgeDelay = 100 * time.Millisecond
+	// checkRetryDelay separates the calls to a node that fails. Its return saves the remaining restorations.
+	checkRetryDelay = 500 * time.Millisecond
 )
 
-// CheckCopies reports for each of hashes whether three candidates show a copy now, or ten owners their fragments.
-// It reads only their indexes. A put leaves an existing stripe to the sweep, so a fragment counts only if its stamp
-// covers every Put and Stamp of this client.
-func (c *Client) CheckCopies(ctx context.Context, hashes []block.Hash) (hasCopies []bool) {
-	return c.checkRecords(ctx, hashes, cmp.Or(c.maxWriteEpoch.Load(), math.MaxUint64))
+// CopyRequest names the blocks whose copies ConfirmCopies confirms.
+type CopyRequest struct {
+	// Blocks needs only Hash and BlockLength.
+	Blocks []block.Range
+	// Epoch is the stamp of added copies. The existing copies keep theirs.
+	Epoch ids.Epoch
+	// CopyCachedBlock, if not nil, returns a block in a bufpool buffer without I/O, or else nil.
+	CopyCachedBlock func(block.Range) []byte
 }
 
-// IsStored is like CheckCopies, but counts fragments with any stamp. The caller must Stamp the block before its use.
+// CopyResult is the result of ConfirmCopies.
+type CopyResult struct {
+	// HasCopies has an element per block. Where it is false, the caller must Stamp the block.
+	HasCopies []bool
+	// CheckTime is the start of the first restoration, or else the end of the check.
+	CheckTime time.Time
+}
+
+// ConfirmCopies reports for each block whether three candidates show a copy now, or ten owners their fragments.
+// It reads only their indexes. A put leaves an existing stripe to the sweep, so a fragment counts only if its stamp
+// covers every Put and Stamp of this client.
+//
+// It replaces the copies that are lost, or whose nodes are late, as restoration.go describes. Its only error has the
+// kind Unavailable, and means that such a transfer has timed out.
+func (c *Client) ConfirmCopies(ctx context.Context, request CopyRequest) (CopyResult, error) {
+	check := c.newCopyCheck(request.Blocks, cmp.Or(c.maxWriteEpoch.Load(), math.MaxUint64))
+	check.restorer = &restorer{check: check, request: request}
+	check.run(ctx)
+	result := CopyResult{HasCopies: make([]bool, len(check.blocks)), CheckTime: check.restorer.startTime}
+	for index := range check.blocks {
+		result.HasCopies[index] = check.blocks[index].isSafe
+	}
+	if result.CheckTime.IsZero() {
+		result.CheckTime = time.Now()
+	}
+	return result, check.restorer.err
+}
+
+// IsStored is like ConfirmCopies, but adds no copy and counts fragments with any stamp. The caller must Stamp the
+// block before its use.
 func (c *Client) IsStored(ctx context.Context, hash block.Hash) bool {
-	return c.checkRecords(ctx, []block.Hash{hash}, 0)[0]
+	check := c.newCopyCheck([]block.Range{{Hash: hash}}, 0)
+	check.run(ctx)
+	return check.unsafeCount == 0
 }
 
 func (c *Client) recordWriteEpoch(epoch ids.Epoch) {
@@ -40,111 +75,225 @@ func (c *Client) recordWriteEpoch(epoch ids.Epoch) {
 	}
 }
 
-func (c *Client) checkRecords(ctx context.Context, hashes []block.Hash, minFragmentStamp uint64) (hasCopies []bool) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	clusterMap, records := c.options.Maps.GetMap(), make([]foundRecords, len(hashes))
-	var completeCount atomic.Int64
-	recordReplica := func(index int, node *placement.Node, replica *storagepb.Replica) {
-		if replica.FragmentStamp < minFragmentStamp {
-			replica.FragmentMask = 0
-		}
-		found := &records[index]
-		if found.addReplica(clusterMap, hashes[index], node, replica) && !found.isSafe.Swap(true) &&
-			completeCount.Add(1) == int64(len(hashes)) {
-			cancel()
-		}
-	}
-	// askNodes asks about the blocks that lack copies so far.
-	askNodes := func(listNodes func(placement.Group) []*placement.Node) {
-		indexesByNode := make(map[*placement.Node][]int)
-		for index, hash := range hashes {
-			if !records[index].isSafe.Load() {
-				for _, node := range listNodes(placement.GetGroup(hash)) {
-					indexesByNode[node] = append(indexesByNode[node], index)
-				}
-			}
-		}
-		var calls sync.WaitGroup
-		for node, indexes := range indexesByNode {
-			if !node.Down && !c.puts.isHung(node.ID, time.Now()) {
-				calls.Go(func() { c.findCopies(ctx, node, hashes, indexes, recordReplica) })
-			}
-		}
-		calls.Wait()
-	}
-	askOtherCandidates := sync.OnceFunc(func() {
-		askNodes(func(group placement.Group) []*placement.Node { return listOtherCandidates(clusterMap, group) })
-	})
-	hedge := time.AfterFunc(checkHedgeDelay, askOtherCandidates)
-	askNodes(clusterMap.GetOwners)
-	hedge.Stop()
-	askOtherCandidates() // This waits for a hedge that has started.
+// copyCheck is the state of one check, owned by the calling goroutine.
+type copyCheck struct {
+	client           *Client
+	clusterMap       *placement.Map
+	minFragmentStamp uint64
+	// restorer is nil if the check adds no copies.
+	restorer *restorer
 
-	hasCopies = make([]bool, len(hashes))
-	for index := range hasCopies {
-		hasCopies[index] = records[index].isSafe.Load()
-	}
-	return hasCopies
+	blocks      []checkedBlock
+	unsafeCount int
+	queries     []*nodeQuery
+	answers     chan checkAnswer
+	// latencies has the duration of each call that has succeeded.
+	latencies []time.Duration
 }
 
-// listOtherCandidates returns the nodes besides the owners that may have a new copy or a fragment of group.
-func listOtherCandidates(clusterMap *placement.Map, group placement.Group) []*placement.Node {
-	candidates := clusterMap.GetCandidates(group)
-	if clusterMap.Record().Coding != nil {
-		for _, node := range clusterMap.GetStripe(group) {
+// checkedBlock is what the nodes have shown of one block.
+type checkedBlock struct {
+	block.Range
+	isSafe bool
+	// pending has the queries that have not answered for this block.
+	pending []*nodeQuery
+	// holders have shown a copy, and spares have shown none. hasFragment ignores the fragment's stamp.
+	holders, spares, fragmentOwners []*placement.Node
+	hasFragment                     bool
+	// cancelRestoration is nil unless a restoration has started.
+	cancelRestoration context.CancelFunc
+	isQueued          bool
+}
+
+// nodeQuery asks one node about some of the blocks, in batches.
+type nodeQuery struct {
+	node *placement.Node
+	// progressTime is the start of the current batch.
+	progressTime time.Time
+	// remainingCount is the number of blocks without an answer.
+	remainingCount int
+	// hasFailed is set if the node is down or hung, or if its last call has failed.
+	hasFailed bool
+}
+
+// isAwaited reports whether the query lacks an answer that is expected within timeout.
+func (query *nodeQuery) isAwaited(now time.Time, timeout time.Duration) bool {
+	return query.remainingCount > 0 && !query.hasFailed && now.Sub(query.progressTime) < timeout
+}
+
+// checkAnswer has the replicas of the blocks with indexes, or none if the call has failed.
+type checkAnswer struct {
+	query    *nodeQuery
+	indexes  []int
+	replicas []*storagepb.Replica
+	latency  time.Duration
+}
+
+func (c *Client) newCopyCheck(blocks []block.Range, minFragmentStamp uint64) *copyCheck {
+	check := &copyCheck{
+		client: c, clusterMap: c.options.Maps.GetMap(), minFragmentStamp: minFragmentStamp,
+		blocks: make([]checkedBlock, len(blocks)), unsafeCount: len(blocks),
+		answers: make(chan checkAnswer, placement.CopyCount),
+	}
+	for index := range blocks {
+		check.blocks[index].Range = blocks[index].GetWhole()
+	}
+	return check
+}
+
+// run returns when all blocks are safe, or when neither an answer nor a restoration is left to wait for.
+func (check *copyCheck) run(ctx context.Context) {
+	defer check.restorer.waitForRestorations()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	check.askNodes(ctx, func(checked *checkedBlock) []*placement.Node {
+		return check.client.locations.listExpectedHolders(check.clusterMap, checked.Hash)
+	})
+	timer := time.NewTimer(checkHedgeDelay)
+	defer timer.Stop()
+	for hasHedged, hasTimerFired := false, false; check.unsafeCount > 0; {
+		now := time.Now()
+		isAwaiting := slices.ContainsFunc(check.queries, func(query *nodeQuery) bool {
+			return query.isAwaited(now, checkTimeout)
+		})
+		if hasTimerFired || !isAwaiting && !check.restorer.isRunning() {
+			if hasTimerFired = false; !hasHedged {
+				hasHedged = true
+				check.askNodes(ctx, check.listUnaskedCandidates)
+				timer.Reset(recheckInterval)
+				continue
+			}
+			if check.restorer.queueRestorations(ctx, now); !isAwaiting && !check.restorer.isRunning() {
+				return
+			}
+			timer.Reset(recheckInterval)
+		}
+		select {
+		case answer := <-check.answers:
+			check.recordAnswer(answer)
+		case result := <-check.restorer.getResults():
+			if !check.restorer.recordResult(ctx, result) {
+				return
+			}
+		case <-timer.C:
+			hasTimerFired = true
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// listUnaskedCandidates returns the further nodes that may have a new copy or a fragment of checked.
+func (check *copyCheck) listUnaskedCandidates(checked *checkedBlock) []*placement.Node {
+	group := placement.GetGroup(checked.Hash)
+	candidates := check.clusterMap.GetCandidates(group)
+	if check.clusterMap.Record().Coding != nil {
+		for _, node := range check.clusterMap.GetStripe(group) {
 			if node != nil && !slices.Contains(candidates, node) {
 				candidates = append(candidates, node)
 			}
 		}
 	}
-	return candidates[min(len(candidates), placement.CopyCount):]
+	return slices.DeleteFunc(candidates, func(node *placement.Node) bool {
+		return containsNode(checked.holders, node) || containsNode(checked.spares, node) ||
+			slices.ContainsFunc(checked.pending, func(query *nodeQuery) bool { return query.node.ID == node.ID })
+	})
 }
 
-// foundRecords is what the nodes have shown of one block.
-type foundRecords struct {
-	isSafe atomic.Bool
-
-	mu             sync.Mutex
-	copyCount      int
-	fragmentOwners []*placement.Node
-}
-
-// addReplica counts the answer of node, and reports whether the block is as safe as three copies.
-func (found *foundRecords) addReplica(
-	clusterMap *placement.Map, hash block.Hash, node *placement.Node, replica *storagepb.Replica,
-) bool {
-	found.mu.Lock()
-	defer found.mu.Unlock()
-	if replica.State == storagepb.ReplicaState_REPLICA_STATE_PRESENT {
-		found.copyCount++
-	}
-	if replica.FragmentMask != 0 {
-		stripe := clusterMap.GetStripe(placement.GetGroup(hash))
-		if index := slices.Index(stripe[:], node); index >= 0 && replica.FragmentMask&(1<<index) != 0 {
-			found.fragmentOwners = append(found.fragmentOwners, node)
+// askNodes starts the queries about the blocks that lack copies so far.
+func (check *copyCheck) askNodes(ctx context.Context, listNodes func(*checkedBlock) []*placement.Node) {
+	indexesByNode := make(map[*placement.Node][]int)
+	for index := range check.blocks {
+		if checked := &check.blocks[index]; !checked.isSafe {
+			for _, node := range listNodes(checked) {
+				indexesByNode[node] = append(indexesByNode[node], index)
+			}
 		}
 	}
-	return found.copyCount >= placement.CopyCount || placement.IsAsSafeAsCopies(found.fragmentOwners)
+	now := time.Now()
+	for node, indexes := range indexesByNode {
+		query := &nodeQuery{
+			node: node, progressTime: now, remainingCount: len(indexes),
+			hasFailed: node.Down || check.client.puts.isHung(node.ID, now),
+		}
+		check.queries = append(check.queries, query)
+		for _, index := range indexes {
+			check.blocks[index].pending = append(check.blocks[index].pending, query)
+		}
+		go check.runQuery(ctx, query, indexes)
+	}
 }
 
-// findCopies calls recordReplica with the answer of node for each of indexes, until a call fails.
-func (c *Client) findCopies(
-	ctx context.Context, node *placement.Node, hashes []block.Hash, indexes []int,
-	recordReplica func(index int, node *placement.Node, replica *storagepb.Replica),
-) {
-	for batch := range slices.Chunk(indexes, storagepb.MaxBatchCount) {
-		request := &storagepb.CheckRequest{NodeId: uint32(node.ID)}
+// runQuery sends the result of each call to check.answers, until the node has answered for all indexes or ctx ends.
+func (check *copyCheck) runQuery(ctx context.Context, query *nodeQuery, indexes []int) {
+	for len(indexes) > 0 {
+		batch := indexes[:min(len(indexes), storagepb.MaxBatchCount)]
+		request := &storagepb.CheckRequest{NodeId: uint32(query.node.ID)}
 		for _, index := range batch {
-			request.Hashes = append(request.Hashes, hashes[index][:]...)
+			request.Hashes = append(request.Hashes, check.blocks[index].Hash[:]...)
 		}
-		callCtx, cancel := context.WithTimeout(ctx, checkTimeout)
-		response, err := storagepb.Check.Call(callCtx, c.options.Pool, node.Address, request)
-		if cancel(); err != nil || len(response.Replicas) != len(batch) {
+		startTime := time.Now()
+		response, err := storagepb.Check.Call(ctx, check.client.options.Pool, query.node.Address, request)
+		answer := checkAnswer{query: query, indexes: batch, latency: time.Since(startTime)}
+		if err == nil && len(response.Replicas) == len(batch) {
+			answer.replicas, indexes = response.Replicas, indexes[len(batch):]
+		}
+		select {
+		case check.answers <- answer:
+		case <-ctx.Done():
 			return
 		}
-		for position, replica := range response.Replicas {
-			recordReplica(batch[position], node, replica)
+		if answer.replicas == nil && !ctxtime.Sleep(ctx, checkRetryDelay) {
+			return
 		}
+	}
+}
+
+func (check *copyCheck) recordAnswer(answer checkAnswer) {
+	query := answer.query
+	if query.hasFailed = answer.replicas == nil; query.hasFailed {
+		return
+	}
+	query.progressTime = time.Now()
+	query.remainingCount -= len(answer.indexes)
+	check.latencies = append(check.latencies, answer.latency)
+	for position, replica := range answer.replicas {
+		checked := &check.blocks[answer.indexes[position]]
+		if checked.isSafe {
+			continue
+		}
+		checked.pending = slices.DeleteFunc(checked.pending, func(other *nodeQuery) bool { return other == query })
+		check.addReplica(checked, query.node, replica)
+		if len(checked.holders) == placement.CopyCount {
+			check.client.locations.recordHolders(check.clusterMap, checked.Hash, checked.holders)
+			check.markSafe(checked)
+		} else if placement.IsAsSafeAsCopies(checked.fragmentOwners) {
+			check.markSafe(checked)
+		}
+	}
+}
+
+func (check *copyCheck) addReplica(checked *checkedBlock, node *placement.Node, replica *storagepb.Replica) {
+	if replica.State == storagepb.ReplicaState_REPLICA_STATE_PRESENT {
+		checked.holders = append(checked.holders, node)
+	} else {
+		checked.spares = append(checked.spares, node)
+	}
+	checked.hasFragment = checked.hasFragment || replica.FragmentMask != 0
+	if replica.FragmentMask != 0 && replica.FragmentStamp >= check.minFragmentStamp {
+		stripe := check.clusterMap.GetStripe(placement.GetGroup(checked.Hash))
+		if index := slices.Index(stripe[:], node); index >= 0 && replica.FragmentMask&(1<<index) != 0 {
+			checked.fragmentOwners = append(checked.fragmentOwners, node)
+		}
+	}
+}
+
+func (check *copyCheck) markSafe(checked *checkedBlock) {
+	if !checked.isSafe {
+		checked.isSafe = true
+		check.unsafeCount--
+	}
+	if checked.cancelRestoration != nil {
+		checked.cancelRestoration()
 	}
 }

@@ -40,8 +40,7 @@ func TestB1CheckCountsEachCopyOnce(t *testing.T) {
 	for _, indexes := range [][]int{{0, 1}, {0, 4}, {0, 1, 2}, {0, 3, 5}} {
 		cluster := newFakeCluster(t, 6, longTimeout)
 		hash, _ := cluster.storeCopies(indexes...)
-		require.Equal(t, []bool{len(indexes) == 3}, cluster.client.CheckCopies(t.Context(), []block.Hash{hash}),
-			"indexes=%v", indexes)
+		require.Equal(t, len(indexes) == 3, cluster.client.IsStored(t.Context(), hash), "indexes=%v", indexes)
 	}
 }
 
@@ -52,5 +51,5 @@ func TestCheckDoesNotWaitForAnOwnerThatThePutHasBypassed(t *testing.T) {
 	// Only a check that asks the other candidates during the owner's call ends within this context.
 	ctx, cancel := context.WithTimeout(t.Context(), checkTimeout)
 	defer cancel()
-	require.Equal(t, []bool{true}, cluster.client.CheckCopies(ctx, []block.Hash{hash}))
+	require.True(t, cluster.client.IsStored(ctx, hash))
 }

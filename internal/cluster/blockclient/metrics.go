@@ -14,6 +14,7 @@ type metrics struct {
 	bypasses          prometheus.Counter
 	abandonedAttempts *prometheus.CounterVec
 	abandonedBytes    *prometheus.CounterVec
+	restoredBlocks    prometheus.Counter
 	callSeconds       *prometheus.HistogramVec
 }
 
@@ -40,6 +41,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Attempts that were still in flight when their call ended."), labels),
 		abandonedBytes: factory.NewCounterVec(makeCounterOptions("abandoned_bytes_total",
 			"Payload bytes that abandoned attempts had sent or requested."), labels),
+		restoredBlocks: factory.NewCounter(makeCounterOptions("restored_blocks_total",
+			"Blocks that received further copies because a holder had failed or was late in a check.")),
 		callSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "vulcan_client_block_call_seconds",
 			Help:    "Duration of block calls, with retries.",

@@ -38,6 +38,8 @@ type operation struct {
 	// isSinglePass makes the call fail as soon as its candidates are exhausted.
 	isSinglePass bool
 	tracker      *nodeTracker
+	// confirmedNodes are fewer than requiredCount nodes that count as successes of a write without an attempt.
+	confirmedNodes []*placement.Node
 	// window is nil if the operation transfers no block.
 	window *transferWindow
 	// isRedirected, if not nil, reports whether an attempt is following a
@@ -145,12 +147,21 @@ func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
 	}
 	defer q.leaveWindow(false)
 	c.hedgeBudget.recordCall()
-	q.beginPass(c.options.Maps.GetMap())
+	q.clusterMap = c.options.Maps.GetMap()
+	for _, node := range op.confirmedNodes {
+		if q.addsCopy(node, q.succeeded) {
+			q.succeeded = append(q.succeeded, node)
+		}
+	}
+	q.beginPass(q.clusterMap)
 	ctx, cancel := context.WithCancel(ctx)
 	err := q.waitForSuccess(ctx)
 	cancel()
 	for range q.inFlight {
 		q.recordAbandonment(<-q.results)
+	}
+	if err == nil && op.isWrite() {
+		c.locations.recordHolders(q.clusterMap, op.hash, q.succeeded)
 	}
 	c.metrics.callSeconds.WithLabelValues(op.name).Observe(time.Since(startTime).Seconds())
 	return q.data, err

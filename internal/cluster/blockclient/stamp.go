@@ -3,6 +3,8 @@ package blockclient
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
@@ -12,24 +14,80 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
+// maxStampRestartCount bounds how often a stamp moves to other holders.
+const maxStampRestartCount = 2
+
 // Stamp gives an existing block of blockLength bytes the guarantee of a Put
-// with epoch. It transfers the bytes only if neither three candidates nor a
+// with epoch. It transfers the bytes only if neither three responsive candidates nor a
 // stripe have them, and fails like Get if the block no longer exists.
 func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error {
 	c.recordWriteEpoch(epoch)
+	whole := block.Range{Hash: hash, BlockLength: blockLength, Length: blockLength}
+	isStamped, err := c.stampResponsiveCopies(ctx, whole, epoch)
+	if isStamped || err != nil || c.stampStripe(ctx, hash, blockLength, epoch) {
+		return err
+	}
+	data, err := c.Get(ctx, whole)
+	if err != nil {
+		return err
+	}
+	defer bufpool.Put(data)
+	return c.Put(ctx, hash, data, epoch)
+}
+
+// stampResponsiveCopies reports whether three candidates have stamped whole. If that is late or fails, ConfirmCopies
+// finds or adds copies on other nodes, and the stamp moves there. A node whose reread is merely slow passes that check.
+func (c *Client) stampResponsiveCopies(ctx context.Context, whole block.Range, epoch ids.Epoch) (bool, error) {
+	var holders []*placement.Node
+	for range maxStampRestartCount {
+		expected := c.locations.listExpectedHolders(c.options.Maps.GetMap(), whole.Hash)
+		attemptCtx, cancel := context.WithCancel(ctx)
+		findOtherHolders := sync.OnceValues(func() ([]*placement.Node, error) {
+			if attemptCtx.Err() != nil {
+				return nil, nil
+			}
+			result, err := c.ConfirmCopies(attemptCtx, CopyRequest{Blocks: []block.Range{whole}, Epoch: epoch})
+			found := c.locations.listExpectedHolders(c.options.Maps.GetMap(), whole.Hash)
+			if !result.HasCopies[0] || haveSameNodes(found, expected) {
+				return nil, err
+			}
+			cancel()
+			return found, nil
+		})
+		lateDelay := max(lateFactor*c.stamps.getMedianLatency(whole.BlockLength), checkHedgeDelay)
+		hedge := time.AfterFunc(lateDelay, func() { _, _ = findOtherHolders() }) // The call below gets the result.
+		isStamped := c.stampCopies(attemptCtx, whole, epoch, holders)
+		if hedge.Stop(); isStamped {
+			cancel()
+		}
+		var err error
+		holders, err = findOtherHolders()
+		if cancel(); isStamped {
+			return true, nil
+		} else if holders == nil {
+			return false, err
+		}
+	}
+	return c.stampCopies(ctx, whole, epoch, holders), nil
+}
+
+// stampCopies reports whether one pass over the candidates has stamped three. It begins with holders, which may be nil.
+func (c *Client) stampCopies(ctx context.Context, whole block.Range, epoch ids.Epoch, holders []*placement.Node) bool {
 	_, err := c.runQuorum(ctx, operation{
 		name:          "stamp",
-		hash:          hash,
-		byteCount:     blockLength,
+		hash:          whole.Hash,
+		byteCount:     whole.BlockLength,
 		requiredCount: placement.CopyCount,
 		isSinglePass:  true,
 		tracker:       c.stamps,
 		listNodes: func(clusterMap *placement.Map) []*placement.Node {
-			return c.stamps.sortByHealth(clusterMap.GetCandidates(placement.GetGroup(hash)))
+			nodes := clusterMap.GetCandidates(placement.GetGroup(whole.Hash))
+			moveNodesToFront(nodes, c.locations.listExpectedHolders(clusterMap, whole.Hash))
+			return moveNodesToFront(c.stamps.sortByHealth(nodes), holders)
 		},
 		call: func(ctx context.Context, version ids.MapVersion, node *placement.Node) ([]byte, error) {
 			request := &storagepb.StampRequest{
-				Hashes: hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID),
+				Hashes: whole.Hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID),
 			}
 			response, err := storagepb.Stamp.Call(ctx, c.options.Pool, node.Address, request)
 			if err == nil && !slices.Equal(response.Stamped, []bool{true}) {
@@ -38,13 +96,5 @@ func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, ep
 			return nil, err
 		},
 	})
-	if err == nil || c.stampStripe(ctx, hash, blockLength, epoch) {
-		return nil
-	}
-	data, err := c.Get(ctx, block.Range{Hash: hash, BlockLength: blockLength, Length: blockLength})
-	if err != nil {
-		return err
-	}
-	defer bufpool.Put(data)
-	return c.Put(ctx, hash, data, epoch)
+	return err == nil
 }

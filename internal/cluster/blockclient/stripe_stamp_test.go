@@ -34,8 +34,7 @@ func TestB1CheckCountsTenFragmentsAsThreeCopies(t *testing.T) {
 	for _, fragmentCount := range []int{9, 10, 11} {
 		cluster := startStripeCluster(t, version.Format8, whole.Hash, fragmentCount)
 		require.NoError(t, cluster.client.Stamp(t.Context(), whole.Hash, whole.Length, fakeFragmentStamp))
-		require.Equal(t, []bool{fragmentCount >= 10}, cluster.client.CheckCopies(t.Context(), []block.Hash{whole.Hash}),
-			"fragmentCount=%d", fragmentCount)
+		require.Equal(t, fragmentCount >= 10, cluster.confirmCopies(whole), "fragmentCount=%d", fragmentCount)
 	}
 }
 
@@ -46,8 +45,7 @@ func TestB1CheckIgnoresStripeThatIsOlderThanThePuts(t *testing.T) {
 	data, other := makeBlock(2, 100)
 	for _, epoch := range []ids.Epoch{fakeFragmentStamp, fakeFragmentStamp + 1} {
 		require.NoError(t, cluster.client.Put(t.Context(), other.Hash, data, epoch))
-		require.Equal(t, []bool{epoch == fakeFragmentStamp},
-			cluster.client.CheckCopies(t.Context(), []block.Hash{whole.Hash}), "epoch=%d", epoch)
+		require.Equal(t, epoch == fakeFragmentStamp, cluster.confirmCopies(whole), "epoch=%d", epoch)
 		require.True(t, cluster.client.IsStored(t.Context(), whole.Hash))
 	}
 }

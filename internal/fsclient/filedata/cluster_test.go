@@ -7,11 +7,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/blockclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -224,13 +226,16 @@ func (c *fakeCluster) Stamp(_ context.Context, hash block.Hash, _ int, epoch ids
 	return nil
 }
 
-func (c *fakeCluster) CheckCopies(_ context.Context, hashes []block.Hash) (hasCopies []bool) {
+func (c *fakeCluster) ConfirmCopies(
+	_ context.Context, request blockclient.CopyRequest,
+) (blockclient.CopyResult, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, hash := range hashes {
-		hasCopies = append(hasCopies, c.blocks[hash] != nil)
+	result := blockclient.CopyResult{CheckTime: time.Now()}
+	for _, whole := range request.Blocks {
+		result.HasCopies = append(result.HasCopies, c.blocks[whole.Hash] != nil)
 	}
-	return hasCopies
+	return result, nil
 }
 
 func (c *fakeCluster) Get(_ context.Context, part block.Range) ([]byte, error) {

@@ -7,13 +7,15 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/blockclient"
 )
 
 const (
 	// maxUploadAge is how long a save relies on a put that has started during that save, or on a check of copies.
 	maxUploadAge = time.Second
-	// maxRecheckCount bounds the checks after a commit. A check misses the copies on a node that is wrongly
-	// considered down, so it might never pass.
+	// maxRecheckCount bounds the checks after a commit. Each can meet another slow node, so they might
+	// never end.
 	maxRecheckCount = 3
 )
 
@@ -77,18 +79,27 @@ func (s *Store) restoreCopies(ctx context.Context, sources []*blockSource) (chec
 	if len(sources) == 0 {
 		return time.Now(), nil
 	}
-	hashes := make([]block.Hash, len(sources))
+	request := blockclient.CopyRequest{
+		Blocks: make([]block.Range, len(sources)), CopyCachedBlock: s.options.Cache.CopyCachedBlock,
+	}
 	for index, source := range sources {
-		hashes[index] = source.hash
+		request.Blocks[index] = block.Range{Hash: source.hash, BlockLength: source.length}
 	}
-	var unconfirmed []*blockSource
-	for index, hasCopies := range s.options.Blocks.CheckCopies(ctx, hashes) {
-		if !hasCopies {
-			unconfirmed = append(unconfirmed, sources[index])
+	pin, err := s.retryUnderNewPins(ctx, func(epoch ids.Epoch) error {
+		request.Epoch = epoch
+		result, err := s.options.Blocks.ConfirmCopies(ctx, request)
+		if err != nil {
+			return err
 		}
-	}
-	checkTime = time.Now()
-	pin, err := s.stampBlocks(ctx, unconfirmed, false)
+		var unconfirmed []*blockSource
+		for index, hasCopies := range result.HasCopies {
+			if !hasCopies {
+				unconfirmed = append(unconfirmed, sources[index])
+			}
+		}
+		checkTime = result.CheckTime
+		return s.stampBlocksAtEpoch(ctx, unconfirmed, epoch, false)
+	})
 	if err == nil {
 		pin.Release() // The blocks are already protected.
 	}

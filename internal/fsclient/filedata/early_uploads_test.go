@@ -14,6 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/blockclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -23,8 +24,17 @@ type degradedCluster struct {
 	stampCount atomic.Int32
 }
 
-func (*degradedCluster) CheckCopies(_ context.Context, hashes []block.Hash) []bool {
-	return make([]bool, len(hashes))
+// makeCopyResult gives the same answer for every block of request.
+func makeCopyResult(request blockclient.CopyRequest, hasCopies bool) blockclient.CopyResult {
+	return blockclient.CopyResult{
+		HasCopies: slices.Repeat([]bool{hasCopies}, len(request.Blocks)), CheckTime: time.Now(),
+	}
+}
+
+func (*degradedCluster) ConfirmCopies(
+	_ context.Context, request blockclient.CopyRequest,
+) (blockclient.CopyResult, error) {
+	return makeCopyResult(request, false), nil
 }
 
 func (c *degradedCluster) Stamp(ctx context.Context, hash block.Hash, length int, epoch ids.Epoch) error {
@@ -57,12 +67,14 @@ type overlapCluster struct {
 	committed chan struct{}
 }
 
-func (c *overlapCluster) CheckCopies(ctx context.Context, hashes []block.Hash) []bool {
+func (c *overlapCluster) ConfirmCopies(
+	ctx context.Context, request blockclient.CopyRequest,
+) (blockclient.CopyResult, error) {
 	select {
 	case <-c.committed:
-		return c.degradedCluster.CheckCopies(ctx, hashes)
+		return c.degradedCluster.ConfirmCopies(ctx, request)
 	case <-time.After(waitTimeout):
-		return slices.Repeat([]bool{true}, len(hashes))
+		return makeCopyResult(request, true), nil
 	}
 }
 
@@ -144,6 +156,8 @@ func TestWaitForCopiesAfterACommitDoesNotStopTheHorizon(t *testing.T) {
 // unconfirmedBlocks confirms the copies of no block.
 type unconfirmedBlocks struct{ *unavailableBlocks }
 
-func (unconfirmedBlocks) CheckCopies(_ context.Context, hashes []block.Hash) []bool {
-	return make([]bool, len(hashes))
+func (unconfirmedBlocks) ConfirmCopies(
+	_ context.Context, request blockclient.CopyRequest,
+) (blockclient.CopyResult, error) {
+	return makeCopyResult(request, false), nil
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
+	"github.com/vulcan-fs/vulcan/internal/cluster/blockclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -55,7 +56,7 @@ type Metadata interface {
 type Blocks interface {
 	Put(ctx context.Context, hash block.Hash, data []byte, epoch ids.Epoch) error
 	Stamp(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error
-	CheckCopies(ctx context.Context, hashes []block.Hash) []bool
+	ConfirmCopies(ctx context.Context, request blockclient.CopyRequest) (blockclient.CopyResult, error)
 }
 
 // Options configures a Store. The fields up to WaitsForOutage are required.

@@ -28,7 +28,7 @@ var (
 
 	// Stamp is a put without the bytes, for blocks that the node already has.
 	// Its errors are those of Put.
-	Stamp = rpc.NewMethod[StampRequest, StampResponse](501, "storage.Stamp", clientRoles)
+	Stamp = rpc.NewMethod[StampRequest, StampResponse](501, "storage.Stamp", clientRoles).SharingBulkConnection()
 
 	// Get returns a block or a range of it, unverified: the caller must pass
 	// the payload to block.VerifyPayload (B2). Errors: NotFound, or Corrupt for
@@ -54,7 +54,7 @@ var (
 		readerRoles).ServedBy(clientRoles | pki.RoleStorage)
 
 	// Check returns the state of the node's copy of each block.
-	Check = rpc.NewMethod[CheckRequest, CheckResponse](503, "storage.Check", readerRoles)
+	Check = rpc.NewMethod[CheckRequest, CheckResponse](503, "storage.Check", readerRoles).SharingBulkConnection()
 
 	// ReportCorrupt tells a node that its copy failed verification. The node
 	// verifies the copy itself and, if it is bad, replaces it from a peer.
