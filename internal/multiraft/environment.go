@@ -89,6 +89,11 @@ func (e *environment) SendSnapshot(transfer *core.SnapshotTransfer) {
 	})
 }
 
+// clockOrigin precedes every reading of the monotonic clock.
+var clockOrigin = time.Now()
+
+func (*environment) ReadMonotonicClock() time.Duration { return time.Since(clockOrigin) }
+
 func (e *environment) PublishStatus(id ids.GroupID, status Status) {
 	host := (*Host)(e)
 	group := host.GetGroup(id)

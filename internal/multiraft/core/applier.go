@@ -30,7 +30,6 @@ func (r *replica) enqueueCommitted(entries []*raftpb.Entry) {
 	a.entries = append(a.entries, entries...)
 	if r.leadership != nil {
 		a.proposals = append(a.proposals, r.leadership.takeCommitted(entries[len(entries)-1].GetIndex())...)
-		r.chooseMajority()
 	}
 	for _, entry := range entries {
 		if entry.GetType() == raftpb.EntryConfChange {

@@ -44,7 +44,8 @@ type leadership struct {
 	announcements map[ids.NodeID]uint64
 	transfer      leaderTransfer
 	fullness      Fullness
-	majority      majorityChoice
+	// unacknowledged has the proposals that this node's own log is writing.
+	unacknowledged sentAppends
 }
 
 type follower struct {
@@ -62,6 +63,9 @@ type follower struct {
 	// While isBatched is set, appends with entries wait in heldAppends.
 	isBatched   bool
 	heldAppends []*raftpb.Message
+	// readTick is the tick of the last read query.
+	readTick       uint64
+	unacknowledged sentAppends
 }
 
 type leaderTransfer struct {
@@ -150,14 +154,10 @@ func (r *replica) deferAppend(message *raftpb.Message) bool {
 	if len(message.Entries) == 0 {
 		f.deferredAppend = message
 	}
-	return f.deferredAppend != nil || r.holdAppend(f, message)
+	return f.deferredAppend != nil || f.holdAppend(message)
 }
 
-// releaseDeferredAppend accepts a nil follower.
 func (r *replica) releaseDeferredAppend(f *follower) {
-	if f == nil {
-		return
-	}
 	r.releaseHeldAppends(f)
 	if f.deferredAppend != nil {
 		r.releaseMessage(f.deferredAppend)
@@ -170,7 +170,7 @@ func (r *replica) tickLeader() {
 	for _, f := range l.followers {
 		r.releaseDeferredAppend(f)
 	}
-	l.responseCount, l.majority = 0, majorityChoice{}
+	l.responseCount = 0
 	isTimeoutTick := r.isTimeoutTick()
 	if isTimeoutTick {
 		r.raft.Tick()

@@ -1,7 +1,7 @@
 // Package core is the protocol logic of a node that hosts many Raft groups. It
-// does no I/O, starts no goroutine and reads no clock: a driver passes it inputs,
+// does no I/O, starts no goroutine and has no clock: a driver passes it inputs,
 // calls ProcessOutputs, and performs what it asks of the Environment. The same
-// inputs and seed give the same outputs.
+// inputs, times and seed give the same outputs.
 //
 // Invariants:
 //   - A vote, a vote request or an append acknowledgement, including a leader's
@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/raftlog"
@@ -45,6 +46,9 @@ type Environment interface {
 	// PublishStatus reports the first or a changed status of a group. It
 	// precedes the group's first job.
 	PublishStatus(group ids.GroupID, status Status)
+	// ReadMonotonicClock returns the time since an arbitrary earlier instant. It affects only which followers get
+	// entries first. All timeouts count ticks.
+	ReadMonotonicClock() time.Duration
 }
 
 // Options configures a Node.
@@ -103,7 +107,10 @@ type Node struct {
 
 	impairedNodes []ids.NodeID
 	slowNodes     []ids.NodeID
-	isShortOfCPU  bool
+
+	isShortOfCPU     bool
+	appendLatencies  appendLatencyTable
+	nextRevisionTime time.Duration
 
 	// isStopping is true since handoverTick.
 	isStopping   bool
@@ -116,6 +123,8 @@ func (node *Node) Tick() {
 	node.tickCount++
 	node.latencies.deleteExpired(node.tickCount)
 	node.senders.deleteExpired(node.tickCount)
+	node.appendLatencies.publishEstimates()
+	node.nextRevisionTime = 0
 	node.tickPeerNodes()
 	node.tickDiskHealth()
 	if node.isAwaitingBootstrap() {
@@ -167,6 +176,7 @@ func (node *Node) Receive(envelope *multiraftpb.Envelope) {
 // ProcessOutputs passes the effects of all inputs so far to the Environment.
 // Inputs between two calls share log records, envelopes and read rounds.
 func (node *Node) ProcessOutputs() {
+	node.reviseMajorities()
 	for i := 0; i < len(node.dirtyGroups); i++ {
 		group := node.dirtyGroups[i]
 		group.isDirty = false

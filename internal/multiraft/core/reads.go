@@ -162,7 +162,7 @@ func (r *replica) answerReadQuery(address string, query *multiraftpb.ReadRound) 
 			observe(r.group.id)
 		}
 		confirmation.Commit = r.getReadableIndex()
-		r.releaseDeferredAppend(r.leadership.findFollower(query.From))
+		r.releaseAppendsForReads(r.leadership.findFollower(query.From))
 	}
 	envelope := r.node.outbox.getItem(address).envelope
 	envelope.ReadConfirmations = append(envelope.ReadConfirmations, confirmation)

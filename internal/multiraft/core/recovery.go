@@ -23,7 +23,7 @@ func NewNode(
 	node := &Node{
 		options: options, environment: environment, tickCount: 1, groups: map[ids.GroupID]*group{},
 		peers: newPeerTable(logState.Peers), latencies: latencyTable{}, peerNodes: map[ids.NodeID]peerNode{},
-		senders: senderTable{},
+		senders: senderTable{}, appendLatencies: appendLatencyTable{},
 	}
 	node.writer.durableSequence = logState.Sequence
 	node.startBoot(logState)

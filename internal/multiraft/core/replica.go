@@ -149,6 +149,7 @@ func (r *replica) tick() {
 // step passes a message to raft, which refuses only responses from replicas
 // that are no longer in the group.
 func (r *replica) step(message *raftpb.Message) {
+	r.recordAcknowledgement(message)
 	_ = r.raft.Step(message)
 	r.group.markDirty()
 }
@@ -286,9 +287,12 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 func (r *replica) releaseMessage(message *raftpb.Message) {
 	if message.GetTo() == r.id {
 		r.step(message)
-	} else {
-		r.node.outbox.addMessage(r.getAddress(message.GetTo()), encodeMessage(r.group.id, message))
+		return
 	}
+	if r.leadership != nil {
+		r.recordSentMessage(message)
+	}
+	r.node.outbox.addMessage(r.getAddress(message.GetTo()), encodeMessage(r.group.id, message))
 }
 
 // getAddress returns the address of a replica, or "" if it is unknown.

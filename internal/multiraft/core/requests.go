@@ -119,6 +119,7 @@ func (r *replica) appendProposals(entryType raftpb.EntryType, proposals []*propo
 		return
 	}
 	l.uncommitted = append(l.uncommitted, proposals...)
+	r.node.recordSentAppend(&l.unacknowledged, proposals[len(proposals)-1].index)
 }
 
 // takeCommitted removes the proposals up to commitIndex. A leader never replaces

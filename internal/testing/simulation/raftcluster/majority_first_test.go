@@ -1,6 +1,13 @@
 package raftcluster
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/simulation/world"
+)
 
 // The simulated nodes are short of CPU in half of their ticks.
 func TestUnreachableFollowerDelaysCommitsByOneTick(t *testing.T) {
@@ -18,5 +25,57 @@ func TestUnreachableFollowerDelaysCommitsByOneTick(t *testing.T) {
 			unblock()
 			s.Sleep(10 * tickInterval)
 		}
+	})
+}
+
+const (
+	batchInterval = 3 * time.Millisecond
+	batchSize     = 2
+)
+
+// runRing runs body on rings of 3 and of 5 replicas, whose nodes have measured their followers.
+func runRing(t *testing.T, body func(r *ring, replicaCount int)) {
+	t.Parallel()
+	for _, replicaCount := range []int{3, 5} {
+		w := world.New(1, nil)
+		require.NoError(t, w.Run(time.Minute, func() {
+			r := newRing(w, replicaCount)
+			r.runLoad(4*tickInterval, batchInterval, batchSize)
+			body(r, replicaCount)
+		}), "%d replicas", replicaCount)
+	}
+}
+
+func TestGroupsOfOneLeaderSendToTheSameMajority(t *testing.T) {
+	runRing(t, func(r *ring, replicaCount int) {
+		const tickCount = 10
+		r.runLoad(tickCount*tickInterval, batchInterval, batchSize)
+		// Each append and each heartbeat has an answer, and the entries of a tick have a second one.
+		minCount := len(r.latencies)/batchSize*2*(replicaCount/2) +
+			tickCount*ringNodeCount*(2*(replicaCount-1)+replicaCount/2)
+		r.Requiref(r.envelopeCount < minCount*11/10, "%d envelopes, expected about %d", r.envelopeCount, minCount)
+	})
+}
+
+func TestStalledDiskDelaysCommitsByLessThanOneTick(t *testing.T) {
+	runRing(t, func(r *ring, _ int) {
+		for _, stalled := range r.nodes {
+			r.After(r.DrawDuration(0, tickInterval), func() { stalled.syncDuration = tickInterval })
+			r.runLoad(2*tickInterval, batchInterval, batchSize)
+			maxLatency := r.latencies[len(r.latencies)-1]
+			r.Requiref(maxLatency < tickInterval/3, "a commit took %s", maxLatency)
+			stalled.syncDuration = ringSyncDuration
+			r.runLoad(2*tickInterval, batchInterval, batchSize)
+		}
+	})
+}
+
+func TestLeadersAvoidSlowFollower(t *testing.T) {
+	runRing(t, func(r *ring, _ int) {
+		r.nodes[0].syncDuration = 5 * ringSyncDuration
+		r.runLoad(4*tickInterval, batchInterval, batchSize)
+		r.runLoad(4*tickInterval, batchInterval, batchSize)
+		latency := r.latencies[len(r.latencies)*95/100]
+		r.Requiref(latency < 2*ringLinkDelay+r.nodes[0].syncDuration, "5%% of the commits took %s", latency)
 	})
 }

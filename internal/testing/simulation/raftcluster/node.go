@@ -274,6 +274,8 @@ func (h *host) transferSnapshot(transfer *core.SnapshotTransfer) error {
 	return err
 }
 
+func (h *host) ReadMonotonicClock() time.Duration { return h.world.Now() }
+
 func (h *host) PublishStatus(group ids.GroupID, status core.Status) {
 	if h.replicas[group] == nil {
 		replica := &Replica{Node: h.Node, Group: group, host: h}
