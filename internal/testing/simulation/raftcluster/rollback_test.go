@@ -255,6 +255,7 @@ func TestN6IntactMajorityRestartsUnaided(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.commit(0)
 		for _, node := range s.nodes {
+			node.host.appendRecord = nil // A running append is lost whole: a torn log would not be intact.
 			node.crash()
 		}
 		s.nodes[1].start()
