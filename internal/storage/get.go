@@ -33,7 +33,10 @@ func (node *Node) handleGet(
 	if rpc.GetPeer(ctx).Role != pki.RoleStorage {
 		node.throttle.RecordClientCall()
 	}
-	response := &storagepb.GetResponse{Load: uint32(node.activeGetCount.Add(1) - 1), MapVersion: node.getMapVersion()}
+	response := &storagepb.GetResponse{
+		Load: uint32(node.activeGetCount.Add(1) - 1), MapVersion: node.getMapVersion(),
+		SlowNodes: node.slowNodes.GetBitmap(),
+	}
 	defer node.activeGetCount.Add(-1)
 	part := block.Range{
 		Hash: hash, BlockLength: int(request.BlockLength), Offset: int(request.Offset), Length: int(request.Length),

@@ -42,6 +42,8 @@ import (
 const (
 	defaultBackgroundBytesPerSecond = 64 << 20
 	defaultScrubPeriod              = 7 * 24 * time.Hour
+	// slowBusyDuration spans a late heartbeat, and the time in which clients return to a node that was slow.
+	slowBusyDuration = 3 * time.Second
 )
 
 // Options configures a storage node. The zero value of a tunable is its default.
@@ -87,6 +89,7 @@ type Node struct {
 
 	metadataRecord metadataRecord
 
+	slowNodes   placement.SlowNodes
 	hotBlocks   redirect.Tracker
 	readThrough *blockcache.Cache
 
@@ -198,6 +201,7 @@ func (node *Node) run(ctx context.Context) error {
 	workers.Go(func() { node.store.Run(ctx) })
 	workers.Go(func() { node.announceDiskChanges(ctx, registration) })
 	workers.Go(func() { node.updateMetadataRecord(ctx, registration) })
+	workers.Go(func() { node.followSlowNodes(ctx, registration) })
 	workers.Go(func() { member.peerProber.Run(ctx) })
 	workers.Go(func() { member.repairer.Run(ctx) })
 	workers.Go(func() { member.coder.Run(ctx) })
@@ -224,15 +228,17 @@ func (node *Node) newMembership(registration *controlclient.Registration) *membe
 	sweeper := sweep.Sweeper{Store: node.store, Marks: node.control}
 	var reported repair.Status
 	member := &membership{registration: registration, sweeper: sweeper}
-	member.peerProber = probe.NewPeerProber(registration.NodeID(), node.control, node.options.Endpoint.Pool)
+	member.peerProber = probe.NewPeerProber(registration.NodeID(), node.control, node.options.Endpoint.Pool,
+		&node.slowNodes)
 	member.coder = node.newCoder(registration, member)
 	member.repairer = repair.New(repair.Options{
-		Coder:    member.coder,
-		NodeID:   registration.NodeID(),
-		Store:    node.store,
-		Maps:     node.control,
-		Pool:     node.options.Endpoint.Pool,
-		Throttle: node.throttle,
+		Coder:     member.coder,
+		NodeID:    registration.NodeID(),
+		Store:     node.store,
+		Maps:      node.control,
+		Pool:      node.options.Endpoint.Pool,
+		Throttle:  node.throttle,
+		SlowNodes: &node.slowNodes,
 		FindGarbage: func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error) {
 			cycle, _ := registration.WatchCycle()
 			return sweeper.FindGarbage(ctx, cycle, blocks)
@@ -252,6 +258,21 @@ func (node *Node) newMembership(registration *controlclient.Registration) *membe
 		Registerer: node.options.Registerer,
 	})
 	return member
+}
+
+// followSlowNodes keeps slowNodes current. A slow node gets no calls, but must not take itself for idle.
+func (node *Node) followSlowNodes(ctx context.Context, registration *controlclient.Registration) {
+	for ctx.Err() == nil {
+		bitmap, changed := registration.WatchSlowNodes()
+		node.slowNodes.Update(bitmap)
+		if bitmap.Contains(registration.NodeID()) {
+			node.throttle.MarkBusy(slowBusyDuration)
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
 }
 
 // handleCorruptCopy schedules a repair. The first pass after registration

@@ -44,9 +44,10 @@ type testNode struct {
 
 // testCluster is storage nodes with a control group that only registers them.
 type testCluster struct {
-	t      *testing.T
-	pool   *rpc.Pool
-	record *controlpb.ClusterMap
+	t       *testing.T
+	pool    *rpc.Pool
+	control *rpc.Endpoint
+	record  *controlpb.ClusterMap
 	// nodes is in the order of the candidates of target.
 	nodes []*testNode
 }
@@ -59,7 +60,7 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 	for index := range endpoints {
 		endpoints[index], addresses[index] = network.NewEndpoint(pki.RoleStorage)
 	}
-	cluster := &testCluster{t: t, pool: caller.Pool, record: placementtest.NewRecord(addresses...)}
+	cluster := &testCluster{t: t, pool: caller.Pool, control: control, record: placementtest.NewRecord(addresses...)}
 	cluster.record.Metadata = controlpb.NewMetadataLayout([]string{controlAddress}, 1, 1)
 	controlpb.RegisterStorage.Handle(control.Server,
 		func(_ context.Context, request *controlpb.RegisterStorageRequest) (*controlpb.RegisterStorageResponse, error) {

@@ -73,7 +73,9 @@ func (node *Node) handlePut(
 	}
 	node.metrics.putBytes.Add(float64(len(data)))
 	node.metrics.putSeconds.Observe(time.Since(startTime).Seconds())
-	return &storagepb.PutResponse{Stamp: uint64(stamp), MapVersion: node.getMapVersion()}, nil, nil
+	return &storagepb.PutResponse{
+		Stamp: uint64(stamp), MapVersion: node.getMapVersion(), SlowNodes: node.slowNodes.GetBitmap(),
+	}, nil, nil
 }
 
 // getCacheHint keeps one copy of each new block in the cluster's memory: that

@@ -130,7 +130,8 @@ func (c *Client) newPutOperation(hash block.Hash, data []byte, epoch ids.Epoch) 
 			request := &storagepb.PutRequest{
 				Hash: hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID),
 			}
-			_, _, err := storagepb.Put.Call(ctx, c.options.Pool, node.Address, request, data)
+			response, _, err := storagepb.Put.Call(ctx, c.options.Pool, node.Address, request, data)
+			c.prober.slowNodes.Update(response.GetSlowNodes())
 			return nil, err
 		},
 	}
@@ -215,6 +216,7 @@ func (c *Client) fetchFromNode(
 		return nil, err
 	}
 	c.gets.recordLoad(node.ID, int(response.Load))
+	c.prober.slowNodes.Update(response.SlowNodes)
 	if options.acceptsRedirect && response.IsHot {
 		return nil, block.ErrHot
 	}

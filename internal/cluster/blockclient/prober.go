@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
@@ -30,6 +31,8 @@ const (
 // hedge helps only in the second case, and in the first it adds to the load.
 type prober struct {
 	pool *rpc.Pool
+	// slowNodes is the result of the storage nodes' probes of each other.
+	slowNodes placement.SlowNodes
 
 	mu     sync.Mutex
 	probes map[string]probe

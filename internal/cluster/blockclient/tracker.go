@@ -180,7 +180,7 @@ func (t *nodeTracker) getMedianLatency(byteCount int) time.Duration {
 
 // getHealthRankLocked returns 0 for a healthy node and more for a worse one.
 func (t *nodeTracker) getHealthRankLocked(node *placement.Node, now time.Time) int {
-	isMachineSlow := t.machines.isSlow(node, now)
+	isMachineSlow := t.machines.isSlow(node, now) || t.prober.slowNodes.Contains(node.ID)
 	switch state := t.getStateLocked(node.ID); {
 	case node.Down:
 		return 3

@@ -9,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -26,6 +27,7 @@ type Registration struct {
 	getReport   func() *controlpb.StorageReport
 	cycle       watch.Value[*controlpb.GCCycle]
 	epoch       watch.Value[uint64]
+	slowNodes   watch.Value[placement.NodeBitmap]
 	// cancelPoll abandons the heartbeat in flight.
 	cancelPoll atomic.Pointer[context.CancelFunc]
 
@@ -95,6 +97,11 @@ func (r *Registration) WatchCycle() (*controlpb.GCCycle, <-chan struct{}) { retu
 // WatchEpoch returns the highest epoch that a control leader has named, and a channel that closes when that rises.
 func (r *Registration) WatchEpoch() (uint64, <-chan struct{}) { return r.epoch.Watch() }
 
+// WatchSlowNodes returns the slow storage nodes of the last heartbeat, and a channel that closes after the next one.
+func (r *Registration) WatchSlowNodes() (placement.NodeBitmap, <-chan struct{}) {
+	return r.slowNodes.Watch()
+}
+
 // SendReport makes the next heartbeat leave immediately, for example after a sweep
 // or a repair pass. It does not block.
 func (r *Registration) SendReport() {
@@ -147,6 +154,7 @@ func (r *Registration) sendHeartbeat(ctx context.Context) error {
 	if err := r.client.ApplyMap(response.Map); err != nil {
 		return err
 	}
+	r.slowNodes.Store(response.SlowNodes)
 	if response.Epoch > r.epoch.Load() {
 		r.epoch.Store(response.Epoch)
 	}

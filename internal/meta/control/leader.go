@@ -55,8 +55,9 @@ type leader struct {
 	inodeCount atomic.Int64
 	// projects is nil until a shard has reported its usage.
 	projects atomic.Pointer[map[uint64]quota.ProjectUsage]
-	// storageFaults is replaced at each tick.
+	// storageFaults and avoidance are replaced at each tick.
 	storageFaults watch.Value[nodehealth.FaultRecords]
+	avoidance     watch.Value[nodehealth.Avoidance]
 	// joinMu is shared by joins, and exclusive for mergeLostRevocations.
 	joinMu sync.RWMutex
 	// links outlives the term.

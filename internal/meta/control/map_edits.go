@@ -131,5 +131,6 @@ func (l *leader) reconcileStorage(editor *membership.Editor, current nodehealth.
 	now := l.getElapsed()
 	faults := l.storageFaults.Load().TrackFaults(current.Storage, now)
 	l.storageFaults.Store(faults)
+	l.avoidance.Store(l.avoidance.Load().TrackLatencies(current.Storage, now))
 	editor.ReconcileStorage(current, faults, l.policy.getStorageTimeouts(), now, l.logger)
 }

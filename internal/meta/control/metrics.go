@@ -72,6 +72,8 @@ var statusGauges = []struct {
 	{describeGauge("inodes", "Linked inodes."), func(s *controlpb.Status) uint64 { return s.Usage.InodeCount }},
 }
 
+var slowNodesGauge = describeGauge("storage_nodes_slow", "Storage nodes that clients try last because they are slow.")
+
 func describeGauge(name, help string) *prometheus.Desc {
 	return prometheus.NewDesc(metricPrefix+name, help, nil, nil)
 }
@@ -127,6 +129,7 @@ func (m *metrics) recordCycle(duration time.Duration, err error) {
 // Describe implements prometheus.Collector.
 func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- backlogGauge
+	descriptions <- slowNodesGauge
 	descriptions <- projectUsedGauge
 	descriptions <- projectLimitGauge
 	for _, gauge := range statusGauges {
@@ -138,6 +141,8 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	if current := m.service.leader.Load(); current != nil {
 		samples <- current.measureReclaimBacklog()
+		samples <- prometheus.MustNewConstMetric(slowNodesGauge, prometheus.GaugeValue,
+			float64(current.avoidance.Load().Bitmap.CountNodes()))
 		current.collectProjectMetrics(samples)
 		status := current.buildStatus()
 		for _, gauge := range statusGauges {

@@ -47,6 +47,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 		problems.AddError(fserr.Classify(err).Message, rollbackAction)
 	}
 	problems.CheckStorage(current, l.storageFaults.Load(), l.policy.getStorageTimeouts())
+	problems.CheckAvoidedStorage(current, l.storageFaults.Load(), l.avoidance.Load())
 	if shortage := status.Coding.GetShortage(); shortage != "" {
 		action := "start or add storage nodes"
 		if status.Coding.IsEnabled {

@@ -71,6 +71,7 @@ func (l *leader) receiveStorageHeartbeat(
 	}
 	response := &controlpb.HeartbeatResponse{
 		Map: current.clusterMap.GetDelta(request.KnownMapVersion), Epoch: uint64(current.epoch),
+		SlowNodes: l.avoidance.Load().Bitmap,
 	}
 	if current.cycle.GetEpoch() > request.KnownCycleEpoch {
 		response.Cycle = current.cycle

@@ -1,9 +1,12 @@
 package probe
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -58,4 +61,33 @@ func TestPingsAreSentOnlyOnASuspectLinkWithFewSegments(t *testing.T) {
 		require.Positive(t, sampler.planPings(healthyLatency, healthyLatency, idle))
 	}
 	require.Zero(t, sampler.planPings(healthyLatency, healthyLatency, idle), "recovered link")
+}
+
+// countPings returns the pings of sampleCount samples on a link whose latency has risen to latency.
+func countPings(sampler *lossSampler, latency, pingLatency time.Duration, lostCount int64) int64 {
+	var total atomic.Int64
+	for sentCount, index := int64(0), 0; index < sampleCount; index++ {
+		statistics := rpc.LinkStatistics{SentSegmentCount: 3 + sentCount, LostSegmentCount: lostCount}
+		previousTotal := total.Load()
+		sampler.sendPings(context.Background(), sampler.planPings(latency, healthyLatency, statistics), time.Second,
+			func(context.Context) {
+				total.Add(1)
+				time.Sleep(pingLatency)
+			})
+		sentCount = total.Load() - previousTotal
+	}
+	return total.Load()
+}
+
+func TestQueueingDelayCausesFewPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.EqualValues(t, sampleCount, countPings(new(lossSampler), delayedLatency, healthyLatency, 0),
+			"a transient delay")
+		require.Zero(t, countPings(new(lossSampler), time.Second, time.Second, 1), "a long queue")
+
+		var sampler lossSampler
+		require.Less(t, countPings(&sampler, delayedLatency, delayedLatency, 0), int64(maxLosslessSegmentCount))
+		require.Zero(t, countPings(&sampler, delayedLatency, delayedLatency, 0), "a delay without loss")
+		require.Positive(t, countPings(&sampler, delayedLatency, healthyLatency, 1), "a loss")
+	})
 }

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
@@ -21,7 +23,8 @@ const (
 	transferBytes    = 128 << 10
 	transferTimeout  = 4 * time.Second
 	transferInterval = 4 * time.Second
-	// suspectInterval is used after a transfer that failed or was slow, while loss is sampled, and for a new peer.
+	transferJitter   = 500 * time.Millisecond
+	// suspectInterval is used while a link becomes slow or fast, while loss is sampled, and for a new peer.
 	suspectInterval = time.Second
 )
 
@@ -35,10 +38,11 @@ type MapSource interface {
 
 // PeerProber makes test transfers to the peers that the map assigns to one node.
 type PeerProber struct {
-	nodeID ids.NodeID
-	maps   MapSource
-	pool   *rpc.Pool
-	peers  linkprobe.Runner[process, *peer]
+	nodeID    ids.NodeID
+	maps      MapSource
+	pool      *rpc.Pool
+	slowNodes *placement.SlowNodes
+	peers     linkprobe.Runner[process, *peer]
 }
 
 // process identifies one run of a peer, so that a restart discards its results.
@@ -51,6 +55,8 @@ type process struct {
 type peer struct {
 	process
 	pool *rpc.Pool
+	// isAvoided reports whether clients try either end of the link last.
+	isAvoided func() bool
 	// Only RunProbe accesses lossSampler.
 	lossSampler lossSampler
 
@@ -59,11 +65,14 @@ type peer struct {
 	latencies samples
 	losses    linkprobe.LossWindow
 	roundTrip time.Duration
+	// lastLatency is that of the last transfer. transferStartTime is zero between transfers.
+	lastLatency       time.Duration
+	transferStartTime time.Time
 }
 
 // NewPeerProber returns a prober for the storage node nodeID that has not started.
-func NewPeerProber(nodeID ids.NodeID, maps MapSource, pool *rpc.Pool) *PeerProber {
-	return &PeerProber{nodeID: nodeID, maps: maps, pool: pool}
+func NewPeerProber(nodeID ids.NodeID, maps MapSource, pool *rpc.Pool, slowNodes *placement.SlowNodes) *PeerProber {
+	return &PeerProber{nodeID: nodeID, maps: maps, pool: pool, slowNodes: slowNodes}
 }
 
 // ListReports returns the results for the peers that have been probed often enough.
@@ -74,11 +83,20 @@ func (p *PeerProber) ListReports() (reports []*controlpb.TransferReport) {
 			reports = append(reports, &controlpb.TransferReport{
 				PeerId: uint32(state.id), LatencyNanoseconds: int64(latency), HasFailed: latency >= transferTimeout,
 				Segments: state.losses.SumCounts(), RoundTripNanoseconds: int64(state.roundTrip),
+				LatestLatencyNanoseconds: int64(state.getLatestLatencyLocked()),
 			})
 		}
 		state.mu.Unlock()
 	}
 	return reports
+}
+
+// getLatestLatencyLocked includes the current transfer, so that a stall shows before the transfer ends.
+func (p *peer) getLatestLatencyLocked() time.Duration {
+	if p.transferStartTime.IsZero() {
+		return p.lastLatency
+	}
+	return max(p.lastLatency, time.Since(p.transferStartTime))
 }
 
 // Run probes until ctx ends.
@@ -102,14 +120,27 @@ func (p *PeerProber) updatePeers(ctx context.Context, clusterMap *placement.Map)
 	for _, node := range clusterMap.ListProbePeers(p.nodeID) {
 		targets = append(targets, process{node.ID, node.Address, node.RegisteredVersion})
 	}
-	p.peers.SetTargets(ctx, targets, func(target process) *peer { return &peer{process: target, pool: p.pool} })
+	p.peers.SetTargets(ctx, targets, func(target process) *peer {
+		return &peer{process: target, pool: p.pool, isAvoided: func() bool {
+			return p.isAvoided(p.nodeID) || p.isAvoided(target.id)
+		}}
+	})
+}
+
+func (p *PeerProber) isAvoided(id ids.NodeID) bool {
+	clusterMap, _ := p.maps.WatchMap()
+	return p.slowNodes.Contains(id) || clusterMap.GetStorageNode(id).Down
 }
 
 // RunProbe implements linkprobe.Prober.
 func (p *peer) RunProbe(ctx context.Context) (interval time.Duration) {
+	p.mu.Lock()
+	p.transferStartTime = time.Now()
+	p.mu.Unlock()
 	latency := p.measureTransfer(ctx)
 	statistics := p.pool.TakeLinkStatistics(p.address)
 	p.mu.Lock()
+	p.lastLatency, p.transferStartTime = latency, time.Time{}
 	previousMedian := p.latencies.getMedian()
 	p.latencies.addDuration(latency)
 	p.losses.AddStatistics(time.Now(), statistics)
@@ -117,11 +148,32 @@ func (p *peer) RunProbe(ctx context.Context) (interval time.Duration) {
 	median := p.latencies.getMedian()
 	p.mu.Unlock()
 
-	p.sendPings(ctx, p.lossSampler.planPings(latency, previousMedian, statistics), suspectInterval-latency)
-	if median == 0 || max(latency, median) >= controlpb.MinSlowLatency || p.lossSampler.isActive() {
+	isSampling := false
+	if p.isAvoided() {
+		p.lossSampler.suspendSampling()
+	} else {
+		pingCount := p.lossSampler.planPings(latency, previousMedian, statistics)
+		p.lossSampler.sendPings(ctx, pingCount, suspectInterval-latency, p.sendPing)
+		isSampling = p.lossSampler.isActive()
+	}
+	if isSampling {
 		return suspectInterval
 	}
-	return transferInterval
+	return getTransferInterval(latency, median)
+}
+
+// getTransferInterval returns the interval after a transfer that took latency. Frequent transfers only serve to
+// update the median: once that is slow too, they would keep the link of an overloaded node saturated.
+func getTransferInterval(latency, median time.Duration) time.Duration {
+	if median == 0 || (latency >= controlpb.MinSlowLatency) != (median >= controlpb.MinSlowLatency) {
+		return suspectInterval
+	}
+	// The peers of a node drift apart, so that some transfer soon meets a new fault.
+	return transferInterval - transferJitter + rand.N(2*transferJitter)
+}
+
+func (p *peer) sendPing(ctx context.Context) {
+	_, _ = nodepb.Ping.Call(ctx, p.pool, p.address, &nodepb.PingRequest{}) // Only its segments matter.
 }
 
 // measureTransfer returns the duration of one transfer, or transferTimeout if it fails.

@@ -3,6 +3,8 @@ package repair
 import (
 	"cmp"
 	"context"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +25,8 @@ const (
 	auditRequestConcurrency = 16
 	// After handoffStallTimeout in which no missing block arrived, none counts as a handoff.
 	handoffStallTimeout = time.Minute
+	// Nearly all handoffs have their copies on the first handoffHolderCount candidates.
+	handoffHolderCount = 2 * placement.CopyCount
 )
 
 // Audit is the result of comparing the node's groups with the marks of a GC cycle.
@@ -70,6 +74,10 @@ type auditTracker struct {
 	lastRequest      time.Time
 	// lastProgress is the last time at which a block arrived or none was missing.
 	lastProgress time.Time
+	// postponed has the holders of the missing blocks that are not requested, because they are handoffs and
+	// the node is busy. lastPostponement is the last time at which it was not empty.
+	postponed        map[placement.Mark][]*placement.Node
+	lastPostponement time.Time
 }
 
 // runAudits asks the other holders for the blocks that stay missing. A mark is
@@ -96,6 +104,7 @@ func (tracker *auditTracker) updateStatus(ctx context.Context, latest Audit, now
 		tracker.audit = latest
 		defer close(latest.counted)
 	}
+	tracker.updatePostponedBlocks(ctx, isNew, now)
 	if len(tracker.audit.Missing) > 0 && (isNew || now.Sub(tracker.lastRequest) >= auditRequestInterval) {
 		tracker.requestRepair(ctx, now)
 	}
@@ -108,9 +117,31 @@ func (tracker *auditTracker) updateStatus(ctx context.Context, latest Audit, now
 	})
 }
 
+// updatePostponedBlocks asks the holders of a new audit's blocks for their copies, without a request for repair.
+func (tracker *auditTracker) updatePostponedBlocks(ctx context.Context, isNew bool, now time.Time) {
+	if len(tracker.postponed) > 0 {
+		tracker.lastPostponement = now
+	}
+	switch {
+	case now.Sub(tracker.lastProgress) >= maxHandoffDelay || !tracker.mayPostponeHandoffs(tracker.getMap()):
+		tracker.postponed = nil
+	case isNew:
+		requests := tracker.planRequests(tracker.audit.Missing, handoffHolderCount)
+		for _, request := range requests {
+			request.Groups = nil
+		}
+		// A holder that fails confirms no copy, so its blocks are requested.
+		tracker.postponed, _, _ = tracker.sendRequests(ctx, requests)
+		maps.DeleteFunc(tracker.postponed, func(_ placement.Mark, holders []*placement.Node) bool {
+			return len(holders) < placement.CopyCount
+		})
+	}
+}
+
 // countHandoffs returns 0 for an incomplete audit, whose omitted blocks may lack copies.
 func (tracker *auditTracker) countHandoffs(now time.Time) (count int64) {
-	if tracker.audit.Version == 0 || now.Sub(tracker.lastProgress) >= handoffStallTimeout {
+	stallDuration := min(now.Sub(tracker.lastProgress), now.Sub(tracker.lastPostponement))
+	if tracker.audit.Version == 0 || stallDuration >= handoffStallTimeout {
 		return 0
 	}
 	for _, mark := range tracker.audit.Missing {
@@ -141,6 +172,32 @@ func (tracker *auditTracker) removeArrivedBlocks(now time.Time) {
 // requestRepair asks the holders for the missing blocks. Those that none confirms count as
 // unavailable if all holders answered, and none can have swept them in a later cycle.
 func (tracker *auditTracker) requestRepair(ctx context.Context, now time.Time) {
+	isPostponed := func(mark placement.Mark) bool { return tracker.postponed[mark] != nil }
+	requested := slices.DeleteFunc(slices.Clone(tracker.audit.Missing), isPostponed)
+	holders, latestEpoch, err := tracker.sendRequests(ctx, tracker.planRequests(requested, math.MaxInt))
+	if len(requested) > 0 {
+		tracker.options.Logger.Info("requested referenced blocks that this node lacks",
+			"count", len(requested), "found_count", len(holders), "error", err)
+	}
+	maps.Copy(holders, tracker.postponed)
+	tracker.holders, tracker.lastRequest = holders, now
+	// A holder may have dropped its copy of a block that has arrived meanwhile.
+	tracker.removeArrivedBlocks(now)
+	isHeld := func(mark placement.Mark) bool { return len(holders[mark]) > 0 }
+	unheld := slices.DeleteFunc(slices.Clone(tracker.audit.Missing), isHeld)
+	if err == nil && latestEpoch == tracker.audit.CycleEpoch {
+		tracker.unavailableCount = len(unheld)
+	}
+	if tracker.isFull() {
+		// The holders keep offering the others, and count those that are degraded.
+		tracker.audit.Missing = unheld
+	}
+}
+
+// sendRequests returns the nodes that confirmed each mark, and the latest GC cycle that any of them knows.
+func (tracker *auditTracker) sendRequests(
+	ctx context.Context, requests map[*placement.Node]*storagepb.RequestRepairRequest,
+) (map[placement.Mark][]*placement.Node, ids.Epoch, error) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	var calls errgroup.Group
@@ -148,7 +205,7 @@ func (tracker *auditTracker) requestRepair(ctx context.Context, now time.Time) {
 	var mu sync.Mutex
 	clusterMap, latestEpoch := tracker.getMap(), tracker.audit.CycleEpoch
 	holders := make(map[placement.Mark][]*placement.Node)
-	for holder, request := range tracker.planRequests(tracker.audit.Missing) {
+	for holder, request := range requests {
 		isRedundant := func(other *placement.Node) bool { return clusterMap.AreRedundant(holder, other) }
 		calls.Go(func() error {
 			response, err := storagepb.RequestRepair.Call(ctx, tracker.options.Pool, holder.Address, request)
@@ -164,23 +221,13 @@ func (tracker *auditTracker) requestRepair(ctx context.Context, now time.Time) {
 		})
 	}
 	err := calls.Wait()
-	tracker.options.Logger.Info("requested referenced blocks that this node lacks",
-		"count", len(tracker.audit.Missing), "found_count", len(holders), "error", err)
-	tracker.holders, tracker.lastRequest = holders, now
-	// A holder may have dropped its copy of a block that has arrived meanwhile.
-	tracker.removeArrivedBlocks(now)
-	isHeld := func(mark placement.Mark) bool { return len(holders[mark]) > 0 }
-	unheld := slices.DeleteFunc(slices.Clone(tracker.audit.Missing), isHeld)
-	if err == nil && latestEpoch == tracker.audit.CycleEpoch {
-		tracker.unavailableCount = len(unheld)
-	}
-	if tracker.isFull() {
-		// The holders keep offering the others, and count those that are degraded.
-		tracker.audit.Missing = unheld
-	}
+	return holders, latestEpoch, err
 }
 
-func (repairer *Repairer) planRequests(missing []placement.Mark) map[*placement.Node]*storagepb.RequestRepairRequest {
+// planRequests addresses the first maxHolderCount holders of each mark.
+func (repairer *Repairer) planRequests(
+	missing []placement.Mark, maxHolderCount int,
+) map[*placement.Node]*storagepb.RequestRepairRequest {
 	groupMarks := make(map[placement.Group][]uint64)
 	for _, mark := range missing {
 		groupMarks[mark.Group()] = append(groupMarks[mark.Group()], uint64(mark))
@@ -188,7 +235,8 @@ func (repairer *Repairer) planRequests(missing []placement.Mark) map[*placement.
 	clusterMap := repairer.getMap()
 	requests := make(map[*placement.Node]*storagepb.RequestRepairRequest)
 	for group, marks := range groupMarks {
-		for _, holder := range clusterMap.GetHolders(group) {
+		holders := clusterMap.GetHolders(group)
+		for _, holder := range holders[:min(len(holders), maxHolderCount)] {
 			if !holder.Down && !repairer.isSelf(holder) {
 				request := cmp.Or(requests[holder], new(storagepb.RequestRepairRequest))
 				request.Groups, request.Marks = append(request.Groups, uint32(group)), append(request.Marks, marks...)

@@ -176,11 +176,18 @@ func (repairer *Repairer) fetchBlock(
 	if source != nil && source.Down {
 		sourceIndex = len(holders) // An impaired node still makes offers, and may have the last copy.
 	}
-	var failures []error
+	var fast, slow []*placement.Node
 	for _, holder := range slices.Insert(holders, sourceIndex, source) {
-		if holder == nil || repairer.isSelf(holder) {
-			continue
+		switch {
+		case holder == nil || repairer.isSelf(holder):
+		case holder.Down || repairer.options.SlowNodes.Contains(holder.ID):
+			slow = append(slow, holder)
+		default:
+			fast = append(fast, holder)
 		}
+	}
+	var failures []error
+	for _, holder := range append(fast, slow...) {
 		length, err := repairer.fetchFrom(ctx, holder, offered)
 		if err == nil || fserr.Is(err, fserr.NoSpace) || ctx.Err() != nil {
 			return length, err

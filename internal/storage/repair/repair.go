@@ -16,11 +16,12 @@
 //   - Repair copies stamps and never generates one.
 //   - The node reports a map version as clean only when every block that it had
 //     under that map is on its owners, is garbage, or has three copies and waits
-//     on a candidate for a full owner. Readers may then stop trying the
-//     candidates of older maps (B3).
+//     on a candidate for its handoff or for a full owner. Readers may then stop
+//     trying the candidates of older maps (B3).
 package repair
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -49,10 +50,6 @@ import (
 const (
 	// batchDelay collects dirty groups into one pass.
 	batchDelay = 500 * time.Millisecond
-	// maxHandoffDelay is how long a busy node keeps the blocks that it took in
-	// place of an owner. They have three copies already, and puts skip
-	// owners mostly when the cluster is overloaded.
-	maxHandoffDelay = time.Minute
 	// A pass that leaves work is retried after a delay between these.
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 10 * time.Second
@@ -72,7 +69,7 @@ type Store interface {
 	GetUsage() (blockstore.Usage, error)
 }
 
-// Options configures a Repairer. Only Registerer may be nil.
+// Options configures a Repairer. Only Registerer and SlowNodes may be nil.
 type Options struct {
 	NodeID ids.NodeID
 	Store  Store
@@ -81,6 +78,8 @@ type Options struct {
 	Coder    *coding.Coder
 	Pool     *rpc.Pool
 	Throttle *throttle.Throttle
+	// SlowNodes are the last sources of fetches, and delay the moves that restore no copy.
+	SlowNodes *placement.SlowNodes
 	// FindGarbage returns those of blocks, which are in hash order, that the
 	// latest complete marks identify as garbage.
 	FindGarbage func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error)
@@ -111,8 +110,9 @@ type Repairer struct {
 	// dirty holds the groups that the next pass compares, each with the round in
 	// which it does so.
 	dirty map[placement.Group]round
-	// Each signal holds a value after an addition to dirty.
-	dirtySignal, handoffSignal chan struct{}
+	// dirtySignal holds a value after an addition to dirty.
+	dirtySignal chan struct{}
+	handoffs    handoffQueue
 	// plannedMap is the last map whose changes are in dirty; nil makes every
 	// group dirty. Only the pass loop accesses it.
 	plannedMap *placement.Map
@@ -139,6 +139,7 @@ type Repairer struct {
 
 // New returns a Repairer.
 func New(options Options) *Repairer {
+	options.SlowNodes = cmp.Or(options.SlowNodes, new(placement.SlowNodes))
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "vulcan_storage_repair_" + name, Help: help,
@@ -150,7 +151,7 @@ func New(options Options) *Repairer {
 		dirty:          make(map[placement.Group]round),
 		degradedCounts: make(map[placement.Group]int),
 		dirtySignal:    make(chan struct{}, 1),
-		handoffSignal:  make(chan struct{}, 1),
+		handoffs:       handoffQueue{added: make(chan struct{}, 1), deadlines: make(map[placement.Group]time.Time)},
 		ownerSlots:     make(chan struct{}, fetchConcurrency),
 		fallbackSlots:  make(chan struct{}, fetchConcurrency),
 		fetchedBlocks:  newCounter("fetched_blocks_total", "Blocks that repair copied to this node."),
@@ -238,19 +239,6 @@ func (repairer *Repairer) Run(ctx context.Context) {
 	}
 }
 
-// scheduleHandoffs requests a pass for the writes that ObserveWrite noted.
-func (repairer *Repairer) scheduleHandoffs(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-repairer.handoffSignal:
-			repairer.options.Throttle.WaitUntilIdle(ctx, maxHandoffDelay)
-			watch.Notify(repairer.dirtySignal)
-		}
-	}
-}
-
 // runPass processes the dirty groups under clusterMap and reports whether it
 // left no work.
 func (repairer *Repairer) runPass(ctx context.Context, clusterMap *placement.Map) (isFinished bool) {
@@ -279,6 +267,7 @@ func (repairer *Repairer) planGroups(clusterMap *placement.Map) error {
 		return err
 	}
 	repairer.storedGroupCount = len(groups)
+	mayPostpone := repairer.mayPostponeHandoffs(clusterMap)
 	repairer.addDirty(slices.DeleteFunc(groups, func(group placement.Group) bool {
 		if previous == nil || hasOneOwnerLeft(clusterMap, group) {
 			return false
@@ -286,7 +275,7 @@ func (repairer *Repairer) planGroups(clusterMap *placement.Map) error {
 		if repairer.options.Store.MayHaveFragments() {
 			return repairer.ownsUnchangedStripe(previous, clusterMap, group)
 		}
-		return repairer.isOwner(clusterMap, group) &&
+		return (repairer.isOwner(clusterMap, group) || mayPostpone && repairer.handoffs.hasGroup(group)) &&
 			slices.EqualFunc(previous.GetCandidates(group), clusterMap.GetCandidates(group), isSameProcess)
 	}))
 	repairer.plannedMap = clusterMap
@@ -319,13 +308,4 @@ func (repairer *Repairer) isOwner(clusterMap *placement.Map, group placement.Gro
 
 func (repairer *Repairer) isSelf(node *placement.Node) bool {
 	return node.ID == repairer.options.NodeID
-}
-
-// ObserveWrite must follow each put and stamp. It schedules the handoff of a
-// block that this node took in place of an owner.
-func (repairer *Repairer) ObserveWrite(group placement.Group) {
-	if !repairer.isOwner(repairer.getMap(), group) {
-		repairer.addDirty([]placement.Group{group})
-		watch.Notify(repairer.handoffSignal)
-	}
 }

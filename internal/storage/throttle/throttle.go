@@ -38,11 +38,17 @@ func New(bytesPerSecond int64) *Throttle {
 func (throttle *Throttle) GetBytesPerSecond() int64 { return int64(throttle.limiter.Limit()) }
 
 // RecordClientCall marks the node as busy.
-func (throttle *Throttle) RecordClientCall() {
-	throttle.busyUntil.Store(int64(time.Since(throttle.startTime) + idleDelay))
+func (throttle *Throttle) RecordClientCall() { throttle.MarkBusy(idleDelay) }
+
+// MarkBusy makes the node count as busy for at least duration.
+func (throttle *Throttle) MarkBusy(duration time.Duration) {
+	until := int64(time.Since(throttle.startTime) + duration)
+	for previous := throttle.busyUntil.Load(); previous < until; previous = throttle.busyUntil.Load() {
+		throttle.busyUntil.CompareAndSwap(previous, until)
+	}
 }
 
-// IsBusy reports whether a client has used the node within the last second.
+// IsBusy reports whether a client has used the node within the last second, or MarkBusy applies.
 func (throttle *Throttle) IsBusy() bool {
 	return int64(time.Since(throttle.startTime)) < throttle.busyUntil.Load()
 }

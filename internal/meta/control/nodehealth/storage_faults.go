@@ -18,10 +18,6 @@ const (
 	minLoadBytesPerSecond = 1 << 20
 	// If more than one node in nodesPerSlowNode is slow, the cause is not in those nodes.
 	nodesPerSlowNode = 10
-	// Distance explains roundTripsPerTransfer round trips of a test transfer, which starts
-	// slowly in both directions. A round trip above maxDistanceRoundTrip is a queue instead.
-	roundTripsPerTransfer = 10
-	maxDistanceRoundTrip  = 300 * time.Millisecond
 	// The cluster is congested if one test transfer in transfersPerDelayed is delayed, and more than
 	// minDelayedCount, which two faulty nodes could cause.
 	transfersPerDelayed = 20
@@ -144,7 +140,11 @@ func newProbeAnalysis(storage []StorageNode) *probeAnalysis {
 
 // isSlowerThan reports whether the transfer exceeds limit by more nanoseconds than distance explains.
 func (t transfer) isSlowerThan(limit int64) bool {
-	return t.LatencyNanoseconds > limit+roundTripsPerTransfer*min(t.RoundTripNanoseconds, int64(maxDistanceRoundTrip))
+	return t.LatencyNanoseconds > limit+t.getDistanceLatency()
+}
+
+func (t transfer) getDistanceLatency() int64 {
+	return int64(controlpb.GetDistanceLatency(time.Duration(t.RoundTripNanoseconds)))
 }
 
 func (a *probeAnalysis) detectCongestion() {

@@ -106,6 +106,21 @@ func (p *List) checkProbes(current nodehealth.Snapshot, faults nodehealth.FaultR
 	ReportNames(p.AddWarning, "storage nodes are slow, but stay in use", slow, "check their load, disks and links")
 }
 
+// CheckAvoidedStorage adds the nodes that clients keep trying last, unless CheckStorage names them.
+func (p *List) CheckAvoidedStorage(
+	current nodehealth.Snapshot, faults nodehealth.FaultRecords, avoidance nodehealth.Avoidance,
+) {
+	var names []string
+	for _, storage := range current.Storage {
+		fault := faults[nodehealth.FaultSubject{NodeID: storage.Node.Id}]
+		if storage.IsUp && avoidance.HasLasted(storage.Node.Id) && !fault.HasLasted(fault.FirstSeen) {
+			names = append(names, storage.Node.Name)
+		}
+	}
+	ReportNames(p.AddWarning, "storage nodes are slow, so clients try them last", names,
+		"check their load, disks and links")
+}
+
 // checkDataDirectories adds the failed and the slow disks of nodes that have working ones.
 func (p *List) checkDataDirectories(current nodehealth.Snapshot) {
 	var failed, slow []string

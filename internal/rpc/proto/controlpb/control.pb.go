@@ -1239,8 +1239,10 @@ type TransferReport struct {
 	Segments  *SegmentCounts `protobuf:"bytes,4,opt,name=segments,proto3" json:"segments,omitempty"`
 	// The shortest round trip that TCP has measured.
 	RoundTripNanoseconds int64 `protobuf:"varint,5,opt,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The duration of the last transfer, or the age of the current one if that is higher. Absent in release 0.6.0.
+	LatestLatencyNanoseconds int64 `protobuf:"varint,6,opt,name=latest_latency_nanoseconds,json=latestLatencyNanoseconds,proto3" json:"latest_latency_nanoseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *TransferReport) Reset() {
@@ -1304,6 +1306,13 @@ func (x *TransferReport) GetSegments() *SegmentCounts {
 func (x *TransferReport) GetRoundTripNanoseconds() int64 {
 	if x != nil {
 		return x.RoundTripNanoseconds
+	}
+	return 0
+}
+
+func (x *TransferReport) GetLatestLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.LatestLatencyNanoseconds
 	}
 	return 0
 }
@@ -1419,7 +1428,9 @@ type HeartbeatResponse struct {
 	// Absent unless it is newer than known_cycle_epoch.
 	Cycle *GCCycle `protobuf:"bytes,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// The committed epoch of the control group. Absent in release 0.6.0.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The storage nodes that callers should try last, as a placement.NodeBitmap. Absent in release 0.6.0.
+	SlowNodes     []byte `protobuf:"bytes,4,opt,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,6 +1484,13 @@ func (x *HeartbeatResponse) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetSlowNodes() []byte {
+	if x != nil {
+		return x.SlowNodes
+	}
+	return nil
 }
 
 // MetadataHeartbeatRequest registers a metadata node and reports the groups
@@ -2251,14 +2269,15 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vblock_count\x18\x06 \x01(\x04R\n" +
 	"blockCount\x12/\n" +
-	"\x13latency_nanoseconds\x18\a \x01(\x03R\x12latencyNanoseconds\"\xea\x01\n" +
+	"\x13latency_nanoseconds\x18\a \x01(\x03R\x12latencyNanoseconds\"\xa8\x02\n" +
 	"\x0eTransferReport\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\rR\x06peerId\x12/\n" +
 	"\x13latency_nanoseconds\x18\x02 \x01(\x03R\x12latencyNanoseconds\x12\x1d\n" +
 	"\n" +
 	"has_failed\x18\x03 \x01(\bR\thasFailed\x129\n" +
 	"\bsegments\x18\x04 \x01(\v2\x1d.vulcan.control.SegmentCountsR\bsegments\x124\n" +
-	"\x16round_trip_nanoseconds\x18\x05 \x01(\x03R\x14roundTripNanoseconds\"\xcc\x02\n" +
+	"\x16round_trip_nanoseconds\x18\x05 \x01(\x03R\x14roundTripNanoseconds\x12<\n" +
+	"\x1alatest_latency_nanoseconds\x18\x06 \x01(\x03R\x18latestLatencyNanoseconds\"\xcc\x02\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.vulcan.control.StorageReportR\x06report\x12*\n" +
@@ -2267,11 +2286,13 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x10wait_nanoseconds\x18\x05 \x01(\x03R\x0fwaitNanoseconds\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\a \x01(\tR\vincarnation\x12)\n" +
-	"\x10recovery_version\x18\b \x01(\x04R\x0frecoveryVersion\"\x86\x01\n" +
+	"\x10recovery_version\x18\b \x01(\x04R\x0frecoveryVersion\"\xa5\x01\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
 	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x9c\x05\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"slow_nodes\x18\x04 \x01(\fR\tslowNodes\"\x9c\x05\n" +
 	"\x18MetadataHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

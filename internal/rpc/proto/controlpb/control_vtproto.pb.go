@@ -345,6 +345,7 @@ func (m *TransferReport) CloneVT() *TransferReport {
 	r.HasFailed = m.HasFailed
 	r.Segments = m.Segments.CloneVT()
 	r.RoundTripNanoseconds = m.RoundTripNanoseconds
+	r.LatestLatencyNanoseconds = m.LatestLatencyNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -388,6 +389,11 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.Map = m.Map.CloneVT()
 	r.Cycle = m.Cycle.CloneVT()
 	r.Epoch = m.Epoch
+	if rhs := m.SlowNodes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SlowNodes = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1128,6 +1134,9 @@ func (this *TransferReport) EqualVT(that *TransferReport) bool {
 	if this.RoundTripNanoseconds != that.RoundTripNanoseconds {
 		return false
 	}
+	if this.LatestLatencyNanoseconds != that.LatestLatencyNanoseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1191,6 +1200,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if this.Epoch != that.Epoch {
+		return false
+	}
+	if string(this.SlowNodes) != string(that.SlowNodes) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2568,6 +2580,11 @@ func (m *TransferReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestLatencyNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestLatencyNanoseconds))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RoundTripNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripNanoseconds))
 		i--
@@ -2717,6 +2734,13 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SlowNodes) > 0 {
+		i -= len(m.SlowNodes)
+		copy(dAtA[i:], m.SlowNodes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowNodes)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -3813,6 +3837,9 @@ func (m *TransferReport) SizeVT() (n int) {
 	if m.RoundTripNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripNanoseconds))
 	}
+	if m.LatestLatencyNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestLatencyNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3870,6 +3897,10 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	l = len(m.SlowNodes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6908,6 +6939,25 @@ func (m *TransferReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestLatencyNanoseconds", wireType)
+			}
+			m.LatestLatencyNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestLatencyNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7296,6 +7346,40 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowNodes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlowNodes = append(m.SlowNodes[:0], dAtA[iNdEx:postIndex]...)
+			if m.SlowNodes == nil {
+				m.SlowNodes = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,6 +12,10 @@ const (
 	MinSlowLatency = 200 * time.Millisecond
 	// MinSlowLinkLatency is the duration below which no probe in a LinkReport counts as slow.
 	MinSlowLinkLatency = 15 * time.Millisecond
+	// Distance explains roundTripsPerTransfer round trips of a test transfer, which starts
+	// slowly in both directions. A round trip above maxDistanceRoundTrip is a queue instead.
+	roundTripsPerTransfer = 10
+	maxDistanceRoundTrip  = 300 * time.Millisecond
 
 	// A link is lossy if it has lost minLostCount segments, and one in segmentsPerLoss.
 	minLostCount    = 5
@@ -29,6 +33,11 @@ var (
 	ReportLinksToLeader = rpc.NewMethod[ReportLinksRequest, ReportLinksResponse](
 		472, "control.ReportLinksToLeader", clientRoles)
 )
+
+// GetDistanceLatency returns the part of a test transfer's duration that the link's shortest round trip explains.
+func GetDistanceLatency(roundTrip time.Duration) time.Duration {
+	return roundTripsPerTransfer * min(roundTrip, maxDistanceRoundTrip)
+}
 
 // IsLossy reports whether the counts show packet loss beyond chance. It accepts nil.
 func (c *SegmentCounts) IsLossy() bool {

@@ -151,7 +151,9 @@ type PutResponse struct {
 	// The durable stamp, at least the request's epoch.
 	Stamp uint64 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The version of the node's cluster map.
-	MapVersion    uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// The node's latest HeartbeatResponse.slow_nodes. Absent if that is outdated.
+	SlowNodes     []byte `protobuf:"bytes,3,opt,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *PutResponse) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *PutResponse) GetSlowNodes() []byte {
+	if x != nil {
+		return x.SlowNodes
+	}
+	return nil
 }
 
 type StampRequest struct {
@@ -431,7 +440,9 @@ type GetResponse struct {
 	// should fetch all of it from the source that FindSource names.
 	IsHot bool `protobuf:"varint,5,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
 	// If set, there is no payload: the node has only a fragment, and the caller should fetch the slices with GetFragment.
-	IsCoded       bool `protobuf:"varint,16,opt,name=is_coded,json=isCoded,proto3" json:"is_coded,omitempty"`
+	IsCoded bool `protobuf:"varint,16,opt,name=is_coded,json=isCoded,proto3" json:"is_coded,omitempty"`
+	// As in PutResponse.
+	SlowNodes     []byte `protobuf:"bytes,6,opt,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +503,13 @@ func (x *GetResponse) GetIsCoded() bool {
 		return x.IsCoded
 	}
 	return false
+}
+
+func (x *GetResponse) GetSlowNodes() []byte {
+	if x != nil {
+		return x.SlowNodes
+	}
+	return nil
 }
 
 type FindSourceRequest struct {
@@ -1175,11 +1193,13 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
 	"mapVersion\x12\x17\n" +
-	"\anode_id\x18\x04 \x01(\rR\x06nodeId\"D\n" +
+	"\anode_id\x18\x04 \x01(\rR\x06nodeId\"c\n" +
 	"\vPutResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\"\x9c\x01\n" +
+	"mapVersion\x12\x1d\n" +
+	"\n" +
+	"slow_nodes\x18\x03 \x01(\fR\tslowNodes\"\x9c\x01\n" +
 	"\fStampRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -1199,13 +1219,15 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\fblock_length\x18\x06 \x01(\rR\vblockLength\x12 \n" +
 	"\fis_copy_only\x18\x10 \x01(\bR\n" +
 	"isCopyOnly\x12#\n" +
-	"\raccepts_coded\x18\x11 \x01(\bR\facceptsCodedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x80\x01\n" +
+	"\raccepts_coded\x18\x11 \x01(\bR\facceptsCodedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x9f\x01\n" +
 	"\vGetResponse\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\rR\x04load\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
 	"mapVersion\x12\x15\n" +
 	"\x06is_hot\x18\x05 \x01(\bR\x05isHot\x12\x19\n" +
-	"\bis_coded\x18\x10 \x01(\bR\aisCodedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb1\x01\n" +
+	"\bis_coded\x18\x10 \x01(\bR\aisCoded\x12\x1d\n" +
+	"\n" +
+	"slow_nodes\x18\x06 \x01(\fR\tslowNodesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb1\x01\n" +
 	"\x11FindSourceRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +

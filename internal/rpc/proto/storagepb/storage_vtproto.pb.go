@@ -50,6 +50,11 @@ func (m *PutResponse) CloneVT() *PutResponse {
 	r := new(PutResponse)
 	r.Stamp = m.Stamp
 	r.MapVersion = m.MapVersion
+	if rhs := m.SlowNodes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SlowNodes = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -143,6 +148,11 @@ func (m *GetResponse) CloneVT() *GetResponse {
 	r.MapVersion = m.MapVersion
 	r.IsHot = m.IsHot
 	r.IsCoded = m.IsCoded
+	if rhs := m.SlowNodes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SlowNodes = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -451,6 +461,9 @@ func (this *PutResponse) EqualVT(that *PutResponse) bool {
 	if this.MapVersion != that.MapVersion {
 		return false
 	}
+	if string(this.SlowNodes) != string(that.SlowNodes) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -567,6 +580,9 @@ func (this *GetResponse) EqualVT(that *GetResponse) bool {
 		return false
 	}
 	if this.IsHot != that.IsHot {
+		return false
+	}
+	if string(this.SlowNodes) != string(that.SlowNodes) {
 		return false
 	}
 	if this.IsCoded != that.IsCoded {
@@ -958,6 +974,13 @@ func (m *PutResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SlowNodes) > 0 {
+		i -= len(m.SlowNodes)
+		copy(dAtA[i:], m.SlowNodes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowNodes)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
 		i--
@@ -1207,6 +1230,13 @@ func (m *GetResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.SlowNodes) > 0 {
+		i -= len(m.SlowNodes)
+		copy(dAtA[i:], m.SlowNodes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowNodes)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.IsHot {
 		i--
@@ -1863,6 +1893,10 @@ func (m *PutResponse) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
+	l = len(m.SlowNodes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1952,6 +1986,10 @@ func (m *GetResponse) SizeVT() (n int) {
 	}
 	if m.IsHot {
 		n += 2
+	}
+	l = len(m.SlowNodes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsCoded {
 		n += 3
@@ -2381,6 +2419,40 @@ func (m *PutResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowNodes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlowNodes = append(m.SlowNodes[:0], dAtA[iNdEx:postIndex]...)
+			if m.SlowNodes == nil {
+				m.SlowNodes = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2974,6 +3046,40 @@ func (m *GetResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHot = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowNodes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlowNodes = append(m.SlowNodes[:0], dAtA[iNdEx:postIndex]...)
+			if m.SlowNodes == nil {
+				m.SlowNodes = []byte{}
+			}
+			iNdEx = postIndex
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCoded", wireType)
