@@ -15,8 +15,9 @@ import (
 
 const (
 	// probeBytes go to the node and back. They fill a jumbo frame.
-	probeBytes   = 12 << 10
-	probeTimeout = 1500 * time.Millisecond
+	probeBytes = 12 << 10
+	// ProbeTimeout is the time after which a probe fails.
+	ProbeTimeout = 1500 * time.Millisecond
 	// A rate limiter passes an occasional probe at full speed, which would hide it. So one probe in probesPerBurst
 	// sends burstBytes, and a link stays suspect for throttledRetention after a probe that took throttledLatency.
 	probesPerBurst     = 8
@@ -82,7 +83,7 @@ type success struct {
 
 // RunProbe implements Prober.
 func (l *link) RunProbe(ctx context.Context) (interval time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
 	payload := probePayload[:probeBytes]
 	if l.probeCount++; l.probeCount%probesPerBurst == 0 {

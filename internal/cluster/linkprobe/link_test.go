@@ -16,7 +16,7 @@ func TestLinkFailsOnlyWithoutASuccessInItsWindow(t *testing.T) {
 	l.recordProbe(getTime(1), time.Millisecond, nil, rpc.LinkStatistics{})
 	require.Nil(t, l.buildReport(getTime(1)), "the window is incomplete")
 	l.recordProbe(getTime(2), 99*time.Millisecond, nil, rpc.LinkStatistics{})
-	l.recordProbe(getTime(3), probeTimeout, context.DeadlineExceeded, rpc.LinkStatistics{})
+	l.recordProbe(getTime(3), ProbeTimeout, context.DeadlineExceeded, rpc.LinkStatistics{})
 
 	report := l.buildReport(getTime(4))
 	require.False(t, report.HasFailed)

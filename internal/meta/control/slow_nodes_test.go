@@ -93,3 +93,13 @@ func TestHotShardIsNotMovedFromNodeToNode(t *testing.T) {
 	}
 	require.LessOrEqual(t, moveCount, 11, "each recurrence doubles the time until the shard returns")
 }
+
+func TestProbesThatTimeOutInALoadedNodesQueueCountAsSlow(t *testing.T) {
+	f, scenario := newLinkFixture(12), newBurstScenario(0, hotCallRate, 2)
+	scenario.editLink = failLink
+	require.Empty(t, f.runTicks(4*time.Second, scenario))
+	require.Equal(t, []uint32{2}, f.links.GetDiagnosis().OverloadedIDs)
+
+	scenario.editReport = newBurstScenario(60, hotCallRate, 2).editReport
+	require.Equal(t, []uint32{2}, f.runTicks(1500*time.Millisecond, scenario))
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
 )
 
 // A node that runs in bursts, or whose calls queue, passes some probes at full speed. This file therefore compares
@@ -61,8 +63,13 @@ func (a *linkAnalysis) getCallLatency(id uint32) (median, upperQuartile time.Dur
 	var latencies []int64
 	for _, observed := range a.observations {
 		for _, link := range observed.Links {
-			if link.NodeId == id && observed.NodeId != id && !link.HasFailed && len(observed.Links) > 1 {
+			switch {
+			case link.NodeId != id || observed.NodeId == id || len(observed.Links) <= 1:
+			case !link.HasFailed:
 				latencies = append(latencies, link.MeanLatencyNanoseconds)
+			case a.isSaturated[id]:
+				// Calls arrive, so the probes have timed out in a queue.
+				latencies = append(latencies, int64(linkprobe.ProbeTimeout))
 			}
 		}
 	}
@@ -90,7 +97,7 @@ func (m *LinkMonitor) findSlowNodesLocked(a *linkAnalysis) (result slowNodes) {
 	typicalStarvedPercent := getMedian(starvedPercents)
 	for _, node := range a.layout.Nodes {
 		h, report := &m.getHistoryLocked(node.Id).slowness, m.reports[ObserverKey{NodeID: node.Id}].report
-		latency, starvedPercent := latencyByID[node.Id], int64(a.nodeReports[node.Id].GetStarvedPercent())
+		latency, starvedPercent := latencyByID[node.Id], int64(report.GetStarvedPercent())
 		isSlow := latency > slowNodeFactor*typicalLatency+slowNodeMargin
 		isStarved := latency > 0 && starvedPercent >= typicalStarvedPercent+minStarvedPercent
 		h.slowDuration = advanceConfirmation(h.slowDuration, isSlow, slownessConfirmationDelay)
