@@ -13,3 +13,4 @@
 - **Cost:** an upload gives `EIO` if another mount has saved the file since its start, and another client of the gateway has written that version. It used
   to replace both.
 - **Test:** `TestHandlesOfOneFile/OutdatedOverwriteFails`, `OutdatedLockedWriteFails`, `OutdatedTruncationApplies` and `GroupsWriteInOrder`.
+  `TestGatewayUndoesNoAcknowledgedWrite` makes random calls: 7 of its 40 seeds lost a write before the fix, and none of 400 after it.
