@@ -13,3 +13,6 @@
 
 In the test of a rack's outage, clones of all 110 coded files fill the cluster. Five runs gave `ENOSPC` after 36 to 204 s in all. In a sixth, one clone was still
 in `retryDuringOutage` after 4 minutes; the cause was not examined. The subtest `clones of all stripes` is the expected failure.
+
+Not built: a put that the node refuses above 80% of its space, for the stamps of clones and restores only. The clone would then fail early and leave room for
+saves. It needs a field of `PutRequest`, because the usage in the map lags, and a way to tell those stamps from a save's, whose refusal would lose data.

@@ -13,8 +13,10 @@
   moved (`TestReplacedMountWaitsOnlyForItsFiles`).
 - **Cost:** More calls are forwarded: all those for files beside an input that was open at the reload. A directory with overlapping read-write opens
   keeps the old process running. A predecessor of 0.6.0 still moves single files.
-- **Open:** a file with only an `O_PATH` descriptor or a bind mount stays without its directory. `TestPathDescriptorAcrossAReloadSplitsNoDatabase` is expected to fail.
+- **References:** a file with only an `O_PATH` descriptor or a bind mount keeps its directory if its size is a multiple of 512 bytes, or it has the name
+  of a region, log or lock file. Its magic number would be exact, but the decision runs while requests are paused, and an empty file has none.
 - **Measured:** on 4 cores of a machine with a load of 130, three alternating rounds in a kept and a moved directory: writing 64 MiB took 0.49 to 0.74 s
   against 0.32 to 0.42 s, and 1,000 opens 1.05 to 1.32 s against 0.24 to 0.34 s.
 - **Test:** `TestClosedDatabaseStaysInOneProcessAfterAReload`, `TestReaderAcrossAReloadSplitsNoDatabase`,
+  `TestPathDescriptorAcrossAReloadSplitsNoDatabase`, `TestBindMountAcrossAReloadSplitsNoDatabase`,
   `TestMappedFileStaysInItsProcessAfterASecondReload`, `TestDirectoryOfOverlappingOutputsMovesToTheSuccessor`.

@@ -2,13 +2,12 @@ package posix
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // reloadedDatabaseSetup keeps the first process running, and defines the users of a Berkeley DB environment.
@@ -62,15 +61,33 @@ reader = open("environment/data.db", O_RDONLY | O_CREAT)`, func() { reloadMount(
 
 func TestPathDescriptorAcrossAReloadSplitsNoDatabase(t *testing.T) {
 	requireRoot(t)
+	for _, test := range []struct {
+		name string
+		size int
+	}{{"data.db", 0}, {"data.db", 3 * 4096}, {"__db.001", 1000}} {
+		t.Run(fmt.Sprint(test.name, "-", test.size), func(t *testing.T) {
+			f := newFixture(t, startCluster(t))
+			runJobAcrossReload(t, f, reloadedDatabaseSetup+fmt.Sprintf(`
+created = open(%[1]q + %[2]q, O_WRONLY | O_CREAT)
+write(created, bytes(%[3]d))
+close(created)
+reference = open(%[2]q, O_PATH)`, f.b+"/", "environment/"+test.name, test.size), func() { reloadMount(t, f) },
+				reloadStep{`shares_writes(), shares_writes("other.db")`, "(True, True)"})
+		})
+	}
+}
+
+func TestBindMountAcrossAReloadSplitsNoDatabase(t *testing.T) {
+	requireRoot(t)
 	f := newFixture(t, startCluster(t))
-	job := startOpeningJob(t, f, reloadedDatabaseSetup+`
-close(open("`+f.b+`/environment/data.db", O_RDONLY | O_CREAT))
-reference = open("environment/data.db", O_PATH)`, "shares_writes()", "_exit(0)")
-	reloadMount(t, f)
-	result := runJobStep(job)
-	job.resumeProgram()
-	require.Contains(t, []string{"True", "False"}, result)
-	knownbug.ExpectFailure(t, "pipelines-8", result == "False", "the writers of a database share no bytes")
+	boundPath := t.TempDir() + "/data.db"
+	saveFile(t, boundPath, "")
+	runJobAcrossReload(t, f, reloadedDatabaseSetup, func() {
+		saveFile(t, f.b+"/environment/data.db", string(make([]byte, 4096)))
+		require.NoError(t, unix.Mount(f.a+"/environment/data.db", boundPath, "", unix.MS_BIND, ""))
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(boundPath, unix.MNT_DETACH)) })
+		reloadMount(t, f)
+	}, reloadStep{`shares_writes()`, "True"})
 }
 
 func TestMappedFileStaysInItsProcessAfterASecondReload(t *testing.T) {

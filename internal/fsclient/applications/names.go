@@ -21,7 +21,9 @@ const (
 	myISAMDataSuffix = ".MYD"
 	tdbSuffix        = ".tdb"
 	// berkeleyRegionName is the first shared region of an environment.
-	berkeleyRegionName = "__db.001"
+	berkeleyRegionName   = berkeleyRegionPrefix + "001"
+	berkeleyRegionPrefix = "__db."
+	berkeleyLogPrefix    = "log.0"
 )
 
 // Magic is a sequence of bytes at a fixed offset of a file.
@@ -91,4 +93,12 @@ func FindEarlierName(name string, isWritable bool) (earlierName string, isFound 
 func IsCoordinationFileName(name string) bool {
 	_, isLMDBLock := FindLMDBDataName(name)
 	return isLMDBLock || strings.HasSuffix(name, SQLiteLogSuffix) || strings.HasSuffix(name, SQLiteIndexSuffix)
+}
+
+// MayBeDatabaseFile reports whether a file with name and size can belong to Berkeley DB, LMDB or SQLite. The size of
+// their data files is a multiple of the smallest page.
+func MayBeDatabaseFile(name string, size int64) bool {
+	const minPageBytes = 512
+	return size%minPageBytes == 0 || IsCoordinationFileName(name) ||
+		strings.HasPrefix(name, berkeleyRegionPrefix) || strings.HasPrefix(name, berkeleyLogPrefix)
 }

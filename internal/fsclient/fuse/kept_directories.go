@@ -55,7 +55,7 @@ func (i *inode) listDirectories() (directories []ids.Inode) {
 
 // mayBelongToDatabase reports whether the file number stays in this process, and may be used with its neighbours. An
 // output does not count, because the logs of overlapping jobs would keep their directory permanently. Nor does a file
-// that has only O_PATH descriptors.
+// that has only O_PATH descriptors or bind mounts, unless its name or size fits a database.
 func (fs *fileSystem) mayBelongToDatabase(number ids.Inode) bool {
 	i := fs.inodes.get(number)
 	if i == nil {
@@ -65,8 +65,10 @@ func (fs *fileSystem) mayBelongToDatabase(number ids.Inode) bool {
 	isUsed := slices.ContainsFunc(i.nodes, func(n *kernelNode) bool {
 		return n.wasOpened.Load() || n.mayHaveUpdateOpen() || n.watch != nil
 	})
+	mayBeBound := slices.ContainsFunc(i.nodes, func(n *kernelNode) bool { return n.mayBeBound })
 	i.mu.Unlock()
-	return isUsed && i.file.MayBelongToDatabase() && fs.needsOwnNode(number)
+	return (isUsed || mayBeBound && i.file.HasDatabaseNameOrSize()) && i.file.MayBelongToDatabase() &&
+		fs.needsOwnNode(number)
 }
 
 // recordUpdateOpen notes the LOOKUP or OPEN of an open with flags, if that is read-write. The kernel repeats an open

@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/applications"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
@@ -25,6 +26,11 @@ func (f *File) MayBelongToDatabase() bool {
 		isWriteOnly := func(h *Handle) bool { return h.flags&syscall.O_ACCMODE == syscall.O_WRONLY }
 		return slices.ContainsFunc(f.handles, (*Handle).mayBeDatabase) || !slices.ContainsFunc(f.handles, isWriteOnly)
 	})
+}
+
+// HasDatabaseNameOrSize reports whether f may be part of a closed database. It does no I/O.
+func (f *File) HasDatabaseNameOrSize() bool {
+	return applications.MayBeDatabaseFile(f.getEntry().name, toVersion(f.GetState()).Size)
 }
 
 // O_NOFOLLOW marks a read-only connection of SQLite.
