@@ -97,6 +97,7 @@ func (l *Leader) GrantMutation(
 	response.Lease = l.grantValues(request, func(o *offer) {
 		// The client stores these grants when the mutation has ended.
 		o.mutationCount++
+		o.omitsEmptyContents = false
 		// A rename into another directory usually publishes the inode to other clients.
 		if attributes.GetLinkCount() > 0 && rename.GetSourceDirectory() == rename.GetDestinationDirectory() {
 			o.addTarget(attributes, request.MaxContentsEntries)

@@ -29,6 +29,9 @@ type offer struct {
 	pathKeys []leasepb.Key
 	// subtree is nil, or has further values that the client has not requested.
 	subtree *subtree
+	// omitsEmptyContents is set for a path walk on a shard with many holders. Clients usually enter an empty
+	// directory to create entries, and the first of those creates would wait for the slowest of them all.
+	omitsEmptyContents bool
 }
 
 type offeredValue struct {
@@ -138,7 +141,8 @@ func (o *offer) addDirectory(directory ids.Inode, maxContentsEntries uint32) *na
 		return attributes
 	}
 	names, isComplete := o.reader.ReadLeasableNames(directory, min(maxContentsEntries, namespacepb.MaxContentsEntries))
-	if !isComplete {
+	isFirstMiss := maxContentsEntries <= namespacepb.SmallContentsEntries
+	if !isComplete || len(names) == 0 && isFirstMiss && o.omitsEmptyContents {
 		return attributes
 	}
 	o.addValue(key, attributes, &namespacepb.LeaseGrant{Names: names})
@@ -168,6 +172,7 @@ func (l *Leader) grantValues(
 		table: &l.table, start: l.beginRead(), reader: l.newReader(),
 		holder: HolderID(request.Holder), mutationCount: request.MutationCount,
 	}
+	o.omitsEmptyContents = !request.IncludesDirectoryState && l.CountActiveHolders() >= ManyHolders
 	readValues(o)
 
 	l.mu.Lock()

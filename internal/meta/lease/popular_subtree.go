@@ -78,6 +78,7 @@ func (o *offer) addPopularSubtree(minRequestCount int) {
 // readSubtree reads the descendants of top breadth first, up to maxPrefetchedBytes. It returns nil for none.
 func (o *offer) readSubtree(top offeredValue, minRequestCount int) *subtree {
 	reading := &offer{table: o.table, reader: o.reader, start: o.start, holder: o.holder, values: []offeredValue{top}}
+	reading.omitsEmptyContents = o.omitsEmptyContents
 	_, burstNs := o.table.getDemand(top.key.Inode)
 	isPopular := func(directory ids.Inode) bool {
 		if requestCount, _ := o.table.getDemand(directory); requestCount >= minRequestCount || burstNs == 0 {

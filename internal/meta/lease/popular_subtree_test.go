@@ -134,3 +134,23 @@ func TestN5SharedSubtreeGrantsNoChangedValue(t *testing.T) {
 	f.cluster.AdvanceClock(100 * time.Millisecond)
 	require.EqualValues(t, 7, f.leaseName(3, "package0")[key].GetState().GetAttributes().GetSize())
 }
+
+func TestFirstCreateWaitsForNoneOfManyClientsThatEnteredTheDirectory(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	f.startLongLeases()
+	directory := f.client.MakeDirectory(f.client.MakeDirectory(root, "work", 0), "00", 0)
+	lookUpName := func(maxContentsEntries uint32) {
+		_, err := f.Lookup(f.cluster.Shards[0].NewReader(), &namespacepb.LookupRequest{
+			Directory: directory, Name: []byte("other"),
+			Lease: &namespacepb.LeaseRequest{Holder: 1, MaxContentsEntries: maxContentsEntries},
+		})
+		require.NoError(t, err)
+	}
+	lookUpName(namespacepb.SmallContentsEntries)
+	create := &namespacepb.Create{Directory: directory, Name: []byte("job"), Mode: syscall.S_IFREG}
+	require.Zero(t, f.measureMutation(create))
+
+	f.measureMutation(&namespacepb.Remove{Directory: directory, Name: []byte("job")})
+	lookUpName(2 * namespacepb.SmallContentsEntries)
+	require.Equal(t, lease.DefaultDuration, f.measureMutation(create), "a second miss leases the contents")
+}
