@@ -129,7 +129,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	})
 	client.AccessTimes = accesstime.NewTracker(accesstime.Options{
 		ReadClock: client.Clock.Now, Report: client.reportAccesses, CloseTimeout: options.Timeout,
-		Logger: options.Logger, GetShard: getShard,
+		Logger: options.Logger, GetShard: getShard, Relay: client.Meta.RelayAccesses,
 	})
 	if err := client.openDataPath(options); err != nil {
 		client.Meta.Close()

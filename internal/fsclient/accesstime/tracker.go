@@ -35,6 +35,8 @@ type Options struct {
 	GetShard  func(ids.Slot) ids.GroupID
 	// Report calls namespacepb.ReportAccesses.
 	Report func(context.Context, *namespacepb.ReportAccessesRequest) error
+	// Relay, if not nil, calls namespacepb.RelayAccesses.
+	Relay func(context.Context, *namespacepb.ReportAccessesRequest) error
 	// CloseTimeout bounds the wait of Close for unavailable shards.
 	CloseTimeout time.Duration
 	Logger       *slog.Logger
@@ -58,15 +60,16 @@ type Tracker struct {
 	queues                     map[ids.GroupID]*shardQueue
 	reported, previousReported accessMap
 	// expiryTimer is nil until the first report.
-	expiryTimer *time.Timer
+	expiryTimer      *time.Timer
+	isRelayScheduled bool
 }
 
 type shardQueue struct {
 	accesses accessMap
 	// urgentInodes has those of accesses whose stored atimes are a day old.
 	urgentInodes map[ids.Inode]bool
-	// expedite shortens the sender's delay. Its buffer has one element.
-	expedite chan struct{}
+	// expedite shortens the sender's delay, and emptied cancels it. Their buffers have one element.
+	expedite, emptied chan struct{}
 }
 
 // NewTracker returns a tracker, which runs no goroutine while it has nothing to report.
@@ -119,6 +122,7 @@ func (t *Tracker) RecordRead(attributes *namespacepb.Attributes) (isUrgent bool)
 	queue.accesses[inode] = &namespacepb.InodeAccess{
 		Inode: attributes.Inode, TimeNs: nowNs, KnownAtimeSetNs: attributes.AtimeSetNs,
 	}
+	t.scheduleRelayLocked()
 	if isUrgent = atimeNs <= nowNs-int64(namespacepb.MaxAccessTimeAge) && !t.isDisabled.Load(); isUrgent {
 		queue.urgentInodes[inode] = true
 	}
@@ -150,7 +154,7 @@ func (q *shardQueue) removeAccess(inode ids.Inode) {
 func (t *Tracker) getQueueLocked(shard ids.GroupID) *shardQueue {
 	queue := t.queues[shard]
 	if queue == nil {
-		queue = &shardQueue{make(accessMap), make(map[ids.Inode]bool), make(chan struct{}, 1)}
+		queue = &shardQueue{make(accessMap), make(map[ids.Inode]bool), make(chan struct{}, 1), make(chan struct{}, 1)}
 		t.queues[shard] = queue
 		t.senders.Go(func() { t.runSender(shard, queue) })
 	}
@@ -163,6 +167,8 @@ func (t *Tracker) runSender(shard ids.GroupID, queue *shardQueue) {
 		select {
 		case <-queue.expedite:
 			ctxtime.Sleep(t.delayCtx, urgentDelay)
+		case <-queue.emptied:
+			continue
 		case <-time.After(normalDelay):
 		case <-t.delayCtx.Done():
 		}
@@ -189,9 +195,7 @@ func (t *Tracker) sendQueue(shard ids.GroupID, queue *shardQueue) error {
 	t.mu.RLock()
 	accesses := slices.Collect(maps.Values(queue.accesses))
 	t.mu.RUnlock()
-	checkEnabled := t.checkEnabled.Load()
-	isEnabled := checkEnabled == nil || (*checkEnabled)()
-	t.isDisabled.Store(!isEnabled)
+	isEnabled := t.updateEnabled()
 	for batch := range slices.Chunk(accesses, namespacepb.MaxPageEntries) {
 		if isEnabled {
 			request := &namespacepb.ReportAccessesRequest{Group: uint32(shard), Accesses: batch}
@@ -204,7 +208,14 @@ func (t *Tracker) sendQueue(shard ids.GroupID, queue *shardQueue) error {
 	return nil
 }
 
-func (t *Tracker) finishBatch(queue *shardQueue, batch []*namespacepb.InodeAccess, isReported bool) {
+func (t *Tracker) updateEnabled() (isEnabled bool) {
+	checkEnabled := t.checkEnabled.Load()
+	isEnabled = checkEnabled == nil || (*checkEnabled)()
+	t.isDisabled.Store(!isEnabled)
+	return isEnabled
+}
+
+func (t *Tracker) finishBatch(queue *shardQueue, batch []*namespacepb.InodeAccess, isReported bool) (isEmpty bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.reported == nil || len(t.reported) >= maxReportedCount {
@@ -221,6 +232,7 @@ func (t *Tracker) finishBatch(queue *shardQueue, batch []*namespacepb.InodeAcces
 		t.expiryTimer = time.AfterFunc(reportedRetention, t.forgetReported)
 	}
 	t.expiryTimer.Reset(reportedRetention)
+	return len(queue.accesses) == 0
 }
 
 func (t *Tracker) forgetReported() {

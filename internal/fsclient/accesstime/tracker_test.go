@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -83,4 +84,41 @@ func TestCloseTimesOutInOutage(t *testing.T) {
 		tracker.Close()
 		require.Equal(t, time.Minute, time.Since(start))
 	})
+}
+
+func TestReportCallsDoNotGrowWithShards(t *testing.T) {
+	const shardCount, readCount = 100, 3000
+	for _, relayErr := range []error{nil, fserr.New(fserr.Unavailable, "injected outage")} {
+		synctest.Test(t, func(t *testing.T) {
+			var callCount, accessCount atomic.Int64
+			report := func(_ context.Context, request *namespacepb.ReportAccessesRequest) error {
+				for _, access := range request.Accesses {
+					assert.LessOrEqual(t, time.Since(time.Unix(0, access.TimeNs)), normalDelay)
+				}
+				callCount.Add(1)
+				accessCount.Add(int64(len(request.Accesses)))
+				return nil
+			}
+			tracker := new(fakeShards).newTracker()
+			tracker.options.Report, tracker.options.Relay = report, report
+			if relayErr != nil {
+				tracker.options.Relay = func(context.Context, *namespacepb.ReportAccessesRequest) error {
+					return relayErr
+				}
+			}
+			for counter := range uint64(readCount) {
+				file := makeOldFile(ids.Slot(counter%shardCount), counter)
+				file.CtimeNs = time.Now().Add(-time.Minute).UnixNano()
+				file.AtimeNs = file.CtimeNs
+				tracker.RecordRead(file)
+				time.Sleep(101 * time.Millisecond)
+			}
+			time.Sleep(normalDelay)
+			require.EqualValues(t, readCount, accessCount.Load())
+			if relayErr == nil {
+				require.LessOrEqual(t, callCount.Load(), int64(12))
+			}
+			tracker.Close()
+		})
+	}
 }

@@ -142,6 +142,12 @@ func (c *Client) SetLeaseReleaseHook(hook func(leasepb.Key)) {
 	c.leases.SetOpenFileCheck(func(inode ids.Inode) bool { return c.readers.getReaders(inode).openCount > 0 })
 }
 
+// RelayAccesses calls namespacepb.RelayAccesses once, on the node that currently relays for many clients.
+func (c *Client) RelayAccesses(ctx context.Context, request *namespacepb.ReportAccessesRequest) error {
+	_, err := namespacepb.RelayAccesses.Call(ctx, c.router.GetPool(), c.leases.ChooseRelay(), request)
+	return err
+}
+
 // Close returns the client's leases, so that no other client waits for them.
 func (c *Client) Close() {
 	c.readReportMutex.Lock()

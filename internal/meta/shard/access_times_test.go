@@ -1,6 +1,8 @@
 package shard_test
 
 import (
+	"math"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -51,4 +54,23 @@ func TestLateReportKeepsAtimeThatProgramSet(t *testing.T) {
 	require.NoError(t, c.reportAccess(file, readTime))
 	require.EqualValues(t, 7, c.readAttributes(file).AtimeNs)
 	require.NoError(t, c.reportAccess(file+1<<40, readTime), "a reclaimed inode")
+}
+
+func TestRelayedAccessesReachAllShards(t *testing.T) {
+	c := startCluster(t, shard.PlacementSpread, -1)
+	filesByGroup := make(map[ids.GroupID]uint64)
+	for index := 0; len(filesByGroup) < shardCount; index++ {
+		file := c.create(c.create(root, strconv.Itoa(index), syscall.S_IFDIR), "file", syscall.S_IFREG)
+		filesByGroup[getGroup(file)] = file
+	}
+	request, createTimes := new(namespacepb.ReportAccessesRequest), make(map[uint64]int64)
+	for _, file := range filesByGroup {
+		createTimes[file] = c.readAttributes(file).AtimeNs
+		request.Accesses = append(request.Accesses, &namespacepb.InodeAccess{Inode: file, TimeNs: math.MaxInt64})
+	}
+	_, err := callShard(c, root, namespacepb.RelayAccesses, request)
+	require.NoError(t, err)
+	for file, createTimeNs := range createTimes {
+		require.Greater(t, c.readAttributes(file).AtimeNs, createTimeNs)
+	}
 }

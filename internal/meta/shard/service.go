@@ -93,6 +93,7 @@ func NewService(options Options) *Service {
 	service.registerRecoveryMethods()
 	service.registerErasureMethods()
 	service.registerExtensionRelay()
+	service.registerAccessRelay()
 	return service
 }
 

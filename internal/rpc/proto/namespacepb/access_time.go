@@ -11,6 +11,13 @@ import (
 var ReportAccesses = rpc.NewMethod[ReportAccessesRequest, ReportAccessesResponse](
 	228, "namespace.ReportAccesses", clientRoles).WithAdmissionLimit()
 
+// RelayAccesses goes to any metadata node, which passes up to MaxRelayedAccesses of any shards to their leaders.
+var RelayAccesses = rpc.NewMethod[ReportAccessesRequest, ReportAccessesResponse](
+	236, "namespace.RelayAccesses", clientRoles)
+
+// MaxRelayedAccesses bounds a request of RelayAccesses.
+const MaxRelayedAccesses = 4096
+
 // MaxAccessTimeAge is the age from which any read advances an atime.
 const MaxAccessTimeAge = 24 * time.Hour
 
