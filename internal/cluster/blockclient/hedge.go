@@ -20,7 +20,7 @@ import (
 //
 // With maxFailedNodeCount hedged attempts in flight only the last rule applies:
 // so many unresponsive nodes point at overload, of them or of the client.
-// Small writes with a timely acknowledgement are exempt, and spare.go has the exception for other writes.
+// A small write is exempt if other nodes are known to be faster, and spare.go has the exception for other writes.
 // An attempt whose transfer is progressing also needs a trial of its transferWindow.
 const (
 	maxFailedNodeCount = placement.CopyCount - 1
@@ -161,12 +161,16 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 func (q *quorum) isHedgingSuspended(running *attempt, now time.Time) bool {
 	// A latency includes handshakes and CPU starvation, which must not prolong the wait for a hung node.
 	isHung := running.observedAge >= trialDelay && q.tracker.isHung(running.node.ID, now)
-	// A timely acknowledgement shows that neither this client nor the whole cluster is slow.
-	isCheap := q.isSmall() && !q.timelyStartTime.IsZero()
-	return running.observedAge < q.getLateDelay() && !isHung ||
-		q.isWrite() && len(q.succeeded) == 0 && running.observedAge < unacknowledgedDelay ||
-		q.isRedirected != nil && q.isRedirected() ||
-		q.countHedgedAttempts() >= maxFailedNodeCount && !isCheap && running.observedAge < q.getStalledDelay()
+	if running.observedAge < q.getLateDelay() && !isHung || q.isRedirected != nil && q.isRedirected() {
+		return true
+	}
+	// Each of these shows that neither this client nor the whole cluster is slow.
+	if q.isWrite() && (q.isSmall() || running.isPing) &&
+		(!q.timelyStartTime.IsZero() || q.client.machines.isSlow(running.node, now)) {
+		return false
+	}
+	return q.isWrite() && len(q.succeeded) == 0 && running.observedAge < unacknowledgedDelay ||
+		q.countHedgedAttempts() >= maxFailedNodeCount && running.observedAge < q.getStalledDelay()
 }
 
 // isStalled reports whether a late attempt is hedged regardless of the budgets.

@@ -1,6 +1,7 @@
 package blockclient
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,4 +45,29 @@ func TestSlowMachineIsAvoidedInProportionToItsDelay(t *testing.T) {
 	require.Empty(t, machines.pings)
 	machines.recordBypasses([]*placement.Node{node}, now)
 	require.Eventually(t, func() bool { return !machines.isSlow(node, now) }, longTimeout, time.Millisecond)
+}
+
+func TestSmallPutReplacesThreeOwnersOnSlowMachinesWhenTheyAreLate(t *testing.T) {
+	cluster := newFakeCluster(t, placement.CandidateCount, longTimeout)
+	client, now := cluster.client, time.Now()
+	client.hedgeBudget.tokens.SetBurst(0)
+	for _, node := range cluster.nodes {
+		node.pause()
+	}
+	data, whole := makeBlock(1, 100)
+	q := &quorum{
+		operation: client.newPutOperation(whole.Hash, data, 1), client: client,
+		results: make(chan *attempt, placement.CandidateCount),
+	}
+	q.beginPass(cluster.GetMap())
+	candidates := slices.Clone(q.untried)
+	require.True(t, q.startAttempts(t.Context(), now))
+	for _, node := range candidates[:4] {
+		client.machines.pings[node.ID] = &ping{startTime: now.Add(time.Hour), lateTime: now}
+		client.machines.recordOvertaken(node)
+	}
+	now = now.Add(q.getLateDelay())
+	q.hedgeLateAttempts(now)
+	require.True(t, q.startAttempts(t.Context(), now))
+	require.Equal(t, slices.Concat(candidates[:3], candidates[4:7]), q.listPayloadNodes())
 }

@@ -268,10 +268,10 @@ func (q *quorum) startAttempts(ctx context.Context, now time.Time) bool {
 		if index < 0 {
 			return false
 		}
-		if q.isWrite() && q.countHedgedAttempts() > 0 {
-			// The order of untried is older than the hangs that were found during the wait.
+		if q.isWrite() && slices.ContainsFunc(q.inFlight, func(running *attempt) bool { return running.isHedged }) {
+			// The order of untried is older than the faults that were found during the wait.
 			index = max(index, slices.IndexFunc(q.untried, func(node *placement.Node) bool {
-				return addsCopy(node) && !node.Down && !q.tracker.isHung(node.ID, now)
+				return addsCopy(node) && !q.isKnownUnfit(node, now)
 			}))
 		}
 		startAt(index)

@@ -31,7 +31,7 @@ func (q *quorum) canUseSpare(running *attempt, now time.Time) bool {
 func (q *quorum) promoteSpare(now time.Time) bool {
 	pendingCount := 0
 	for index, node := range q.untried {
-		if node.Down || q.tracker.isHung(node.ID, now) || !q.addsCopy(node, q.succeeded) {
+		if q.isKnownUnfit(node, now) || !q.addsCopy(node, q.succeeded) {
 			continue
 		}
 		if q.client.prober.hasJustAnswered(node.Address) {
@@ -43,4 +43,8 @@ func (q *quorum) promoteSpare(now time.Time) bool {
 		}
 	}
 	return false
+}
+
+func (q *quorum) isKnownUnfit(node *placement.Node, now time.Time) bool {
+	return node.Down || q.tracker.isHung(node.ID, now) || q.client.machines.isSlow(node, now)
 }
