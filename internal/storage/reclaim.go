@@ -80,7 +80,7 @@ func (node *Node) sweepCycle(
 		return err
 	}
 	member.coder.ObserveSweep()
-	audit := repair.Audit{Missing: result.Missing, CycleEpoch: ids.Epoch(cycle.Epoch)}
+	audit := repair.Audit{Missing: result.Missing, CycleEpoch: ids.Epoch(cycle.Epoch), IsRequested: cycle.IsRequested}
 	if !result.IsTruncated() {
 		audit.Version = ids.MapVersion(cycle.MapVersion)
 	}

@@ -3,7 +3,6 @@ package repair
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -25,8 +24,6 @@ const (
 	auditRequestConcurrency = 16
 	// After handoffStallTimeout in which no missing block arrived, none counts as a handoff.
 	handoffStallTimeout = time.Minute
-	// Nearly all handoffs have their copies on the first handoffHolderCount candidates.
-	handoffHolderCount = 2 * placement.CopyCount
 )
 
 // Audit is the result of comparing the node's groups with the marks of a GC cycle.
@@ -37,6 +34,8 @@ type Audit struct {
 	CycleEpoch ids.Epoch
 	// Version is the map version at which the cycle began, or 0 if Missing is incomplete.
 	Version ids.MapVersion
+	// IsRequested is set if an operator waits for the cycle.
+	IsRequested bool
 
 	// counted is the result of SetAudit.
 	counted chan struct{}
@@ -48,7 +47,8 @@ type AuditStatus struct {
 	// A full node omits those that another node has.
 	RequestedCount int64
 	// HandoffCount is the number of those that have three copies on other nodes, as after a
-	// hedged put. A holder whose copy is corrupt counts the block in its own DegradedCount.
+	// hedged put, or are presumed to (postponement). A holder whose copy is corrupt counts the block
+	// in its own DegradedCount.
 	HandoffCount int64
 	// UnavailableCount is the number of requested blocks that no node which answered has.
 	UnavailableCount int64
@@ -74,10 +74,7 @@ type auditTracker struct {
 	lastRequest      time.Time
 	// lastProgress is the last time at which a block arrived or none was missing.
 	lastProgress time.Time
-	// postponed has the holders of the missing blocks that are not requested, because they are handoffs and
-	// the node is busy. lastPostponement is the last time at which it was not empty.
-	postponed        map[placement.Mark][]*placement.Node
-	lastPostponement time.Time
+	postponement
 }
 
 // runAudits asks the other holders for the blocks that stay missing. A mark is
@@ -87,10 +84,14 @@ func (repairer *Repairer) runAudits(ctx context.Context) {
 	for ctx.Err() == nil {
 		latest, replaced := repairer.lastAudit.Watch()
 		tracker.updateStatus(ctx, latest, time.Now())
+		var check <-chan time.Time
+		if len(tracker.audit.Missing) > 0 {
+			check = time.After(auditCheckInterval)
+		}
 		select {
 		case <-ctx.Done():
 		case <-replaced:
-		case <-time.After(auditCheckInterval):
+		case <-check:
 		}
 	}
 }
@@ -117,27 +118,6 @@ func (tracker *auditTracker) updateStatus(ctx context.Context, latest Audit, now
 	})
 }
 
-// updatePostponedBlocks asks the holders of a new audit's blocks for their copies, without a request for repair.
-func (tracker *auditTracker) updatePostponedBlocks(ctx context.Context, isNew bool, now time.Time) {
-	if len(tracker.postponed) > 0 {
-		tracker.lastPostponement = now
-	}
-	switch {
-	case now.Sub(tracker.lastProgress) >= maxHandoffDelay || !tracker.mayPostponeHandoffs(tracker.getMap()):
-		tracker.postponed = nil
-	case isNew:
-		requests := tracker.planRequests(tracker.audit.Missing, handoffHolderCount)
-		for _, request := range requests {
-			request.Groups = nil
-		}
-		// A holder that fails confirms no copy, so its blocks are requested.
-		tracker.postponed, _, _ = tracker.sendRequests(ctx, requests)
-		maps.DeleteFunc(tracker.postponed, func(_ placement.Mark, holders []*placement.Node) bool {
-			return len(holders) < placement.CopyCount
-		})
-	}
-}
-
 // countHandoffs returns 0 for an incomplete audit, whose omitted blocks may lack copies.
 func (tracker *auditTracker) countHandoffs(now time.Time) (count int64) {
 	stallDuration := min(now.Sub(tracker.lastProgress), now.Sub(tracker.lastPostponement))
@@ -145,7 +125,7 @@ func (tracker *auditTracker) countHandoffs(now time.Time) (count int64) {
 		return 0
 	}
 	for _, mark := range tracker.audit.Missing {
-		if len(tracker.holders[mark]) >= placement.CopyCount {
+		if tracker.isPostponed[mark] || len(tracker.holders[mark]) >= placement.CopyCount {
 			count++
 		}
 	}
@@ -172,18 +152,17 @@ func (tracker *auditTracker) removeArrivedBlocks(now time.Time) {
 // requestRepair asks the holders for the missing blocks. Those that none confirms count as
 // unavailable if all holders answered, and none can have swept them in a later cycle.
 func (tracker *auditTracker) requestRepair(ctx context.Context, now time.Time) {
-	isPostponed := func(mark placement.Mark) bool { return tracker.postponed[mark] != nil }
+	isPostponed := func(mark placement.Mark) bool { return tracker.isPostponed[mark] }
 	requested := slices.DeleteFunc(slices.Clone(tracker.audit.Missing), isPostponed)
 	holders, latestEpoch, err := tracker.sendRequests(ctx, tracker.planRequests(requested, math.MaxInt))
 	if len(requested) > 0 {
 		tracker.options.Logger.Info("requested referenced blocks that this node lacks",
 			"count", len(requested), "found_count", len(holders), "error", err)
 	}
-	maps.Copy(holders, tracker.postponed)
 	tracker.holders, tracker.lastRequest = holders, now
 	// A holder may have dropped its copy of a block that has arrived meanwhile.
 	tracker.removeArrivedBlocks(now)
-	isHeld := func(mark placement.Mark) bool { return len(holders[mark]) > 0 }
+	isHeld := func(mark placement.Mark) bool { return len(holders[mark]) > 0 || isPostponed(mark) }
 	unheld := slices.DeleteFunc(slices.Clone(tracker.audit.Missing), isHeld)
 	if err == nil && latestEpoch == tracker.audit.CycleEpoch {
 		tracker.unavailableCount = len(unheld)

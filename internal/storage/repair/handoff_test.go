@@ -86,6 +86,37 @@ func TestBusyOwnerRequestsOnlyBlocksThatLackCopies(t *testing.T) {
 	require.Zero(t, auditTarget(t, tracker, 1, startTime.Add(maxHandoffDelay+handoffStallTimeout)).HandoffCount)
 }
 
+func TestBusyOwnerPresumesHandoffsOnlyWhileNothingCanHaveTakenCopies(t *testing.T) {
+	for name, endPresumption := range map[string]func(*auditTracker, *Audit, *time.Time){
+		"deadline":        func(_ *auditTracker, _ *Audit, now *time.Time) { *now = now.Add(maxHandoffDelay) },
+		"requested cycle": func(_ *auditTracker, audit *Audit, _ *time.Time) { audit.IsRequested = true },
+		"idle node":       func(tracker *auditTracker, _ *Audit, _ *time.Time) { tracker.markBusy(0) },
+		"restart": func(tracker *auditTracker, _ *Audit, _ *time.Time) {
+			record := tracker.getMap().Record().CloneVT()
+			record.Version, record.RepairVersion = 2, 2
+			tracker.options.Maps.(*testNode).clusterMap.Store(placementtest.NewMap(t, record))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tracker, _ := newHandoffCluster(t)
+			tracker.markBusy(time.Hour)
+			audit, now := Audit{CycleEpoch: 1, Version: 1}, time.Now()
+			runAudit := func() AuditStatus {
+				tracker.SetAudit(audit)
+				tracker.updateStatus(t.Context(), tracker.lastAudit.Load(), now)
+				return tracker.GetStatus().AuditStatus
+			}
+			runAudit()
+			audit.Missing = []placement.Mark{placement.GetMark(target.Hash)}
+			require.Equal(t, AuditStatus{RequestedCount: 1, HandoffCount: 1, AuditedVersion: 1}, runAudit())
+			endPresumption(tracker, &audit, &now)
+			for range 2 {
+				require.Equal(t, AuditStatus{RequestedCount: 1, UnavailableCount: 1, AuditedVersion: 1}, runAudit())
+			}
+		})
+	}
+}
+
 func TestHandoffsAreNotPostponedDuringAnEvacuation(t *testing.T) {
 	cluster := newTestCluster(t, 4)
 	node := cluster.nodes[0]
