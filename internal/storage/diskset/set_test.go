@@ -235,3 +235,10 @@ func TestUnmountedAndAliasedDirectoriesAreNotUsed(t *testing.T) {
 	require.EqualValues(t, 123, set.ListDisks()[0].CapacityBytes)
 	require.NoDirExists(t, unmounted)
 }
+
+func TestUsageOfAnOnlyDiskIsNotPolled(t *testing.T) {
+	set, _ := newFixture(t).startSet("cluster", "/a")
+	initialUsage := set.attached.Load()[0].lastUsage.Load()
+	time.Sleep(4 * faultCheckInterval)
+	require.Same(t, initialUsage, set.attached.Load()[0].lastUsage.Load())
+}

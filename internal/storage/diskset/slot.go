@@ -76,6 +76,10 @@ func (slot *slot) run(ctx context.Context) {
 
 // monitorDisk probes disk until it has been detached or ctx ends.
 func (slot *slot) monitorDisk(ctx context.Context, disk *disk) {
+	if !slot.set.hasSeveralDisks() {
+		disk.prober.Run(ctx) // An only disk is neither ranked by its usage nor detached.
+		return
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go disk.prober.Run(ctx)
