@@ -58,6 +58,15 @@ func (r *Router) UpdateListing(
 	return Listing{}, ErrChangesLost
 }
 
+// AdvanceListing applies the changes since previous in one round of calls. The result may have a part of a rename, so
+// it suits only as the argument of a later UpdateListing, which then has fewer changes to read.
+func (r *Router) AdvanceListing(
+	ctx context.Context, directory uint64, previous Listing, maxEntries int,
+) (Listing, error) {
+	advanced, _, err := r.readChangeRound(ctx, directory, previous, maxEntries)
+	return advanced, err
+}
+
 func hasChanges(response *namespacepb.ReadChangesResponse) bool {
 	return len(response.Changes) > 0
 }

@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -51,4 +52,25 @@ func TestCappedListingDoesNotBlockOtherUsers(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ENOTDIR, "the listing of an uncapped user must reach the shard")
 	cancel()
 	require.ErrorIs(t, <-cappedResult, context.Canceled)
+}
+
+func TestPrefetchOfAListingTakesOneRound(t *testing.T) {
+	client, server := newScriptedClient(t)
+	var callCount atomic.Int32
+	namespacepb.ReadChanges.Handle(server,
+		func(context.Context, *namespacepb.ReadChangesRequest) (*namespacepb.ReadChangesResponse, error) {
+			callCount.Add(1)
+			changes := []*namespacepb.DirectoryEntry{{Name: []byte("removed")}}
+			return &namespacepb.ReadChangesResponse{Cursor: new(namespacepb.ChangeCursor), Changes: changes}, nil
+		})
+	client.KeepListing(ids.RootInode, nil)
+	require.NoError(t, client.PrefetchListing(t.Context(), ids.RootInode))
+	require.EqualValues(t, 1, callCount.Load())
+
+	// A concurrent prefetch starts after the listing does.
+	kept, _ := client.listingCopies.findCopy(ids.RootInode)
+	kept.updateStart = time.Now().Add(time.Hour)
+	_, _, err := client.ReadListing(t.Context(), ids.RootInode)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, callCount.Load(), "a listing needs two rounds of its own")
 }

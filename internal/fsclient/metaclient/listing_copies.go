@@ -44,7 +44,9 @@ type listingCopy struct {
 	listing      partition.Listing
 	// updateStart is when the update that produced listing began.
 	updateStart time.Time
-	isTooLarge  bool
+	// isPrefetched means that listing is from a prefetch, and may have a part of a rename.
+	isPrefetched bool
+	isTooLarge   bool
 }
 
 // KeepListing makes further listings of a large directory use a copy, while they are frequent.
@@ -97,8 +99,8 @@ func (c *Client) PrefetchListing(ctx context.Context, directory ids.Inode) error
 	if kept == nil {
 		return nil
 	}
-	_, err := c.updateCopy(ctx, directory, kept, maxEntries, time.Now().Add(-listingPrefetchInterval))
-	if fserr.Is(err, fserr.Unavailable) && !errors.Is(err, partition.ErrChangesLost) {
+	_, err := c.updateCopy(ctx, directory, kept, maxEntries, true)
+	if fserr.Is(err, fserr.Unavailable) {
 		return err
 	}
 	return nil // ReadListing reports a definite error.
@@ -113,17 +115,22 @@ func (c *Client) ReadListing(ctx context.Context, directory ids.Inode) (_ partit
 	}
 	kept.idleTimer.Reset(listingIdleTimeout)
 	c.listings.recordListing(uint64(directory), c.clock.Now())
-	listing, err := c.updateCopy(ctx, directory, kept, maxEntries, time.Now())
+	listing, err := c.updateCopy(ctx, directory, kept, maxEntries, false)
 	if errors.Is(err, partition.ErrListingTooLarge) || errors.Is(err, partition.ErrChangesLost) {
 		return listing, false, nil
 	}
 	return listing, true, err
 }
 
-// updateCopy returns the result of an update that began after earliestStart. Concurrent callers share one.
+// updateCopy returns the result of an update that began during this call or, if isPrefetch, shortly before it.
+// Concurrent callers share one.
 func (c *Client) updateCopy(
-	ctx context.Context, directory ids.Inode, kept *listingCopy, maxEntries int, earliestStart time.Time,
+	ctx context.Context, directory ids.Inode, kept *listingCopy, maxEntries int, isPrefetch bool,
 ) (partition.Listing, error) {
+	earliestStart, updateListing := time.Now(), c.partitions.UpdateListing
+	if isPrefetch {
+		earliestStart, updateListing = earliestStart.Add(-listingPrefetchInterval), c.partitions.AdvanceListing
+	}
 	// Other users need updatePermit, so its holder must not wait for a cap.
 	if err := c.router.WaitForCallDebt(ctx); err != nil {
 		return partition.Listing{}, err
@@ -139,13 +146,13 @@ func (c *Client) updateCopy(
 	if kept.isTooLarge {
 		return partition.Listing{}, partition.ErrListingTooLarge
 	}
-	if kept.updateStart.After(earliestStart) {
+	if kept.updateStart.After(earliestStart) && (isPrefetch || !kept.isPrefetched) {
 		return kept.listing, nil
 	}
 	start := time.Now()
-	listing, err := c.partitions.UpdateListing(ctx, uint64(directory), kept.listing, maxEntries)
+	listing, err := updateListing(ctx, uint64(directory), kept.listing, maxEntries)
 	if kept.isTooLarge = errors.Is(err, partition.ErrListingTooLarge); err == nil || kept.isTooLarge {
-		kept.listing, kept.updateStart = listing, start
+		kept.listing, kept.updateStart, kept.isPrefetched = listing, start, isPrefetch
 		c.listingCopies.mutex.Lock()
 		kept.entryCount = len(listing.Entries)
 		c.listingCopies.mutex.Unlock()

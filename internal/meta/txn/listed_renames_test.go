@@ -44,6 +44,10 @@ func (f splitFixture) listDuringRenames(fileCount int) {
 				listing = partition.Listing{}
 			}
 			var err error
+			if round%4 == 1 {
+				listing, err = f.routed.Router.AdvanceListing(f.T.Context(), f.directory, listing, math.MaxInt)
+				require.NoError(f.T, err)
+			}
 			listing, err = f.routed.Router.UpdateListing(f.T.Context(), f.directory, listing, math.MaxInt)
 			require.NoError(f.T, err)
 			unpacked, err := f.routed.ReadWholeListing(f.directory)
