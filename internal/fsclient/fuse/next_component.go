@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 )
 
 // The kernel holds a directory's lock while it looks up a name that it does not remember, and a rename
@@ -51,6 +52,14 @@ func (fs *fileSystem) prepareNextLookups(ctx *requestContext, header *fuse.InHea
 	tracked := fs.threads.get(ctx.thread)
 	tracked.earlyRead = early
 	fs.threads.set(ctx.thread, tracked)
+}
+
+var _ metaclient.PathContext = (*requestContext)(nil)
+
+// PredictNextName implements metaclient.PathContext.
+func (r *requestContext) PredictNextName(directoryName string) string {
+	_, name := findNextComponent(systemcall.Read(int(r.thread)).ReadSinglePath(), directoryName)
+	return name
 }
 
 // findNextComponent returns the name that follows the only occurrence of directoryName in path, or "",

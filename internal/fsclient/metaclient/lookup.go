@@ -105,7 +105,7 @@ func (c *Client) resolveEntry(
 		inode := ids.Inode(entry.GetInode())
 		switch {
 		case entry.IsDirectory():
-			state, err = c.GetDirectoryPermissions(ctx, inode)
+			state, err = c.getInodeState(ctx, inode, true, key.Name)
 		case !state.IsEntryLeased && c.leases.CountRefusals(key) > 0:
 			// The name is contended. The rename that replaces the inode would have to recall a lease on it.
 			// A reader lease does not delay it, and spares an open that call.
@@ -160,7 +160,7 @@ func (c *Client) readEntry(
 // GetDirectoryPermissions returns a state of directory that may be partial. It
 // takes a lease, so that later calls need no round trip.
 func (c *Client) GetDirectoryPermissions(ctx context.Context, directory ids.Inode) (State, error) {
-	return c.getInodeState(ctx, directory, true)
+	return c.getInodeState(ctx, directory, true, "")
 }
 
 // GetLeasedState returns the state of inode, which may be partial, if that needs no call.
@@ -172,10 +172,13 @@ func (c *Client) GetLeasedState(inode ids.Inode) (state State, isLeased bool) {
 
 // getStoredState is GetState without the partitions of a split directory.
 func (c *Client) getStoredState(ctx context.Context, inode ids.Inode) (State, error) {
-	return c.getInodeState(ctx, inode, false)
+	return c.getInodeState(ctx, inode, false, "")
 }
 
-func (c *Client) getInodeState(ctx context.Context, inode ids.Inode, allowsPartial bool) (State, error) {
+// getInodeState takes the directoryName by which a lookup has reached inode, or "".
+func (c *Client) getInodeState(
+	ctx context.Context, inode ids.Inode, allowsPartial bool, directoryName string,
+) (State, error) {
 	epoch := c.session.GetEpoch()
 	leased := c.leases.GetState(inode)
 	isSufficient := func() bool { return leased.Remaining > 0 && (allowsPartial || !leased.IsPartial) }
@@ -199,6 +202,8 @@ func (c *Client) getInodeState(ctx context.Context, inode ids.Inode, allowsParti
 	if allowsPartial {
 		// A path walk continues in the directory.
 		callStart.Request.MaxContentsEntries = namespacepb.SmallContentsEntries
+		callStart.Request.FurtherNames = predictNextNames(ctx, directoryName)
+		callStart.Request.IncludesAbsentName = true
 	} else {
 		callStart.Request.IncludesDirectoryState = true
 	}

@@ -27,7 +27,7 @@ func (l *Leader) Lookup(
 	}
 	if err == nil {
 		response.Lease = l.grantValues(request.Lease, func(o *offer) {
-			o.addName(request.Lease, ids.Inode(request.Directory), request.Name)
+			o.addName(request.Lease, ids.Inode(request.Directory), request.Name, request.Lease.FurtherNames)
 			o.addPopularSubtree(l.options.PopularRequestCount)
 		})
 		l.grantUnleasedTarget(request.Lease, response)

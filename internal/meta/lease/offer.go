@@ -46,13 +46,13 @@ func (o *offer) addValue(key leasepb.Key, attributes *namespacepb.Attributes, gr
 }
 
 // addName offers a name, its directory and, if it is on this shard, its inode.
-func (o *offer) addName(request *namespacepb.LeaseRequest, directory ids.Inode, name []byte) {
+func (o *offer) addName(request *namespacepb.LeaseRequest, directory ids.Inode, name []byte, furtherNames [][]byte) {
 	attributes := o.addDirectory(directory, request.MaxContentsEntries)
 	if attributes == nil {
 		return
 	}
 	o.addEntry(request, attributes, name)
-	for _, further := range request.FurtherNames[:min(len(request.FurtherNames), namespacepb.MaxContentsEntries)] {
+	for _, further := range furtherNames[:min(len(furtherNames), namespacepb.MaxContentsEntries)] {
 		if namespacepb.ValidateName(further) == nil {
 			o.addEntry(new(namespacepb.LeaseRequest), attributes, further)
 		}
@@ -93,7 +93,7 @@ func (o *offer) addListedNames(listing *namespacepb.ReadDirectoryResponse) {
 		return
 	}
 	for _, entry := range listing.Entries {
-		o.addName(new(namespacepb.LeaseRequest), directory, entry.Name)
+		o.addName(new(namespacepb.LeaseRequest), directory, entry.Name, nil)
 	}
 }
 
@@ -112,7 +112,12 @@ func (o *offer) addTarget(target typedInode, maxContentsEntries uint32) {
 }
 
 func (o *offer) addInode(request *namespacepb.LeaseRequest, attributes *namespacepb.Attributes) {
-	o.addTarget(attributes, request.MaxContentsEntries)
+	if names := request.FurtherNames; attributes.IsDirectory() && len(names) > 0 &&
+		namespacepb.ValidateName(names[0]) == nil {
+		o.addName(request, ids.Inode(attributes.Inode), names[0], nil)
+	} else {
+		o.addTarget(attributes, request.MaxContentsEntries)
+	}
 	if inode := ids.Inode(attributes.Inode); attributes.IsDirectory() && request.IncludesDirectoryState {
 		o.addState(inode)
 	} else if attributes.IsDirectory() {

@@ -157,6 +157,6 @@ func (o *offer) addUsedKey(request *leasepb.ExtendRequest) {
 		o.pathKeys = append(o.pathKeys, leasepb.MakeDirectoryKey(ids.Inode(used.Inode)))
 		o.addDirectory(ids.Inode(used.Inode), 0)
 	case leasepb.Kind(used.GetKind()) == leasepb.KindEntry && namespacepb.ValidateName(used.Name) == nil:
-		o.addName(request.Lease, ids.Inode(used.Inode), used.Name)
+		o.addName(request.Lease, ids.Inode(used.Inode), used.Name, nil)
 	}
 }

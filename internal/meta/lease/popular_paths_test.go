@@ -121,3 +121,23 @@ func TestN5NameLeaseIsShortUntilItsDirectoryKeyIsLogged(t *testing.T) {
 	require.True(t, f.isNameLeaseLong("popular"))
 	require.Equal(t, longDuration, f.measureMutation(chown))
 }
+
+func TestReadOfADirectoryLeasesTheNextComponent(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	subdirectory := f.client.MakeDirectory(root, "subdirectory", 0)
+	f.client.CreateFile(root, "file")
+	for name, expectedKey := range map[string]leasepb.Key{
+		"subdirectory": leasepb.MakeContentsKey(ids.Inode(subdirectory)),
+		"absent":       leasepb.MakeEntryKey(ids.RootInode, "absent"),
+		"in/valid":     leasepb.MakeDirectoryKey(ids.RootInode),
+	} {
+		response, err := f.GetInode(f.cluster.Shards[0].NewReader(), &namespacepb.GetInodeRequest{
+			Inode: root, Lease: &namespacepb.LeaseRequest{
+				Holder: 1, MaxContentsEntries: 1, IncludesAbsentName: true, FurtherNames: [][]byte{[]byte(name)},
+			},
+		})
+		require.NoError(t, err)
+		grants := response.Lease.Grants
+		require.Equal(t, expectedKey, leasepb.DecodeKey(grants[len(grants)-1].Key))
+	}
+}

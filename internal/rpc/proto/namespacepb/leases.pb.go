@@ -178,7 +178,7 @@ type LeaseRequest struct {
 	SuspendedKeys []*LeaseKey `protobuf:"bytes,3,rep,name=suspended_keys,json=suspendedKeys,proto3" json:"suspended_keys,omitempty"`
 	// If not 0, asks for the contents of the directory, unless it has more entries.
 	MaxContentsEntries uint32 `protobuf:"varint,4,opt,name=max_contents_entries,json=maxContentsEntries,proto3" json:"max_contents_entries,omitempty"`
-	// Lookup only: asks for a lease on an absent name even if the directory has just changed.
+	// Lookup and GetInode: asks for a lease on an absent name even if the directory has just changed.
 	IncludesAbsentName bool `protobuf:"varint,5,opt,name=includes_absent_name,json=includesAbsentName,proto3" json:"includes_absent_name,omitempty"`
 	// GetInode and ReadDirectory: asks for the whole state of a directory, not only its permissions.
 	IncludesDirectoryState bool `protobuf:"varint,6,opt,name=includes_directory_state,json=includesDirectoryState,proto3" json:"includes_directory_state,omitempty"`
@@ -192,8 +192,8 @@ type LeaseRequest struct {
 	ReadTimeNs int64 `protobuf:"fixed64,8,opt,name=read_time_ns,json=readTimeNs,proto3" json:"read_time_ns,omitempty"`
 	// Mutate: the client has the routing inode open, and needs its reader key in place of the suspended state key.
 	IsFileOpen bool `protobuf:"varint,31,opt,name=is_file_open,json=isFileOpen,proto3" json:"is_file_open,omitempty"`
-	// Lookup only: asks for leases on these names of the directory too, and on their inodes. The leader ignores those
-	// beyond MaxContentsEntries.
+	// Lookup: asks for leases on these names of the directory too, and on their inodes. The leader ignores those
+	// beyond MaxContentsEntries. GetInode of a directory: asks for the leases of a Lookup of the first one.
 	FurtherNames [][]byte `protobuf:"bytes,30,rep,name=further_names,json=furtherNames,proto3" json:"further_names,omitempty"`
 	// The shard under which the client records the update. After a split, another shard grants and extends nothing.
 	Group uint32 `protobuf:"varint,14,opt,name=group,proto3" json:"group,omitempty"`
