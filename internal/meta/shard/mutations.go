@@ -48,6 +48,12 @@ func (l *leader) prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 		request = request.CloneVT()
 		request.Lease = nil
 	}
+	for _, step := range request.Steps {
+		// Few moves abort, and the count only guides the placement.
+		if move := step.GetMoveDirectory(); move != nil {
+			l.subtrees.recordMove(ids.Inode(move.Directory), ids.Inode(move.NewParent))
+		}
+	}
 	return l.Driver.Prepare(ctx, request)
 }
 

@@ -57,6 +57,46 @@ func TestRemovedDirectoriesDoNotCountForTheirSubtree(t *testing.T) {
 	}
 }
 
+func TestDirectoriesCountOnlyUntilTheyLeaveTheirSubtree(t *testing.T) {
+	c := startCluster(t, shard.PlacementAdaptive, -1)
+	work, destinations := c.makeDeepDirectory(), map[bool]uint64{}
+	for index := 0; len(destinations) < 2; index++ {
+		directory := c.create(root, fmt.Sprint("results", index), syscall.S_IFDIR)
+		destinations[getGroup(directory) == getGroup(work)] = directory
+	}
+	// Several sessions would make a parent hot.
+	id := &namespacepb.MutationID{Session: c.lastSession.Add(1)}
+	mutate := func(operation any) uint64 {
+		request := namespacetest.WrapOperation(operation)
+		request.Id = id
+		id.Sequence++
+		response, err := callShard(c, uint64(request.GetRoutingInode()), namespacepb.Mutate, request)
+		require.NoError(t, err)
+		return response.Entry.Inode
+	}
+	// publish creates a directory in work and moves it. It reports whether the directory is in the slot of work.
+	publish := func(destination uint64, index int) (directory uint64, isKept bool) {
+		directory = mutate(&namespacepb.Create{Directory: work, Name: []byte("new"), Mode: syscall.S_IFDIR | 0o755})
+		mutate(&namespacepb.Rename{
+			SourceDirectory: work, SourceName: []byte("new"),
+			DestinationDirectory: destination, DestinationName: fmt.Append(nil, "job", index),
+		})
+		return directory, ids.Inode(directory).Slot() == ids.Inode(work).Slot()
+	}
+	for index := range 80 {
+		_, isKept := publish(destinations[index%2 == 0], index)
+		require.True(t, isKept, "directory %d", index)
+	}
+	inner, _ := publish(work, 0)
+	keptCount := 0
+	for index := range 64 {
+		if _, isKept := publish(inner, index); isKept {
+			keptCount++
+		}
+	}
+	require.Less(t, keptCount, 40, "moves within the subtree")
+}
+
 func TestOverloadedShardKeepsNoNewDirectory(t *testing.T) {
 	c := startCluster(t, shard.PlacementAdaptive, -1)
 	parent, keptCount := c.makeDeepDirectory(), 0

@@ -28,10 +28,16 @@ func (s *subtreeSizes) getDirectoryCount(directory ids.Inode) int {
 	return 0
 }
 
-// recordMutation counts a successful mkdir or rmdir.
+// recordMutation counts a successful mkdir, rmdir or rename.
 func (s *subtreeSizes) recordMutation(request *namespacepb.MutateRequest, response *namespacepb.MutateResponse) {
 	parent, directory := request.GetRoutingInode(), ids.Inode(response.GetEntry().GetInode())
-	if !response.GetEntry().IsDirectory() || response.Existed || directory.Slot() != parent.Slot() {
+	if !response.GetEntry().IsDirectory() || response.Existed {
+		return
+	}
+	if rename := request.GetRename(); rename != nil {
+		s.recordMove(directory, ids.Inode(rename.DestinationDirectory))
+	}
+	if directory.Slot() != parent.Slot() {
 		return
 	}
 	s.mutex.Lock()
@@ -48,11 +54,25 @@ func (s *subtreeSizes) recordMutation(request *namespacepb.MutateRequest, respon
 		}
 		s.current[parent], s.current[directory] = count, count
 	case request.GetRemove() != nil:
-		if count := s.findCounterLocked(directory); count != nil {
-			*count--
-			delete(s.current, directory)
-			delete(s.previous, directory)
-		}
+		s.removeDirectoryLocked(directory)
+	}
+}
+
+// recordMove stops counting a directory that leaves its subtree. A job that publishes its results by a rename
+// would otherwise make all later ones spread. It may be called more than once for a move.
+func (s *subtreeSizes) recordMove(directory, newParent ids.Inode) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.findCounterLocked(directory) != s.findCounterLocked(newParent) {
+		s.removeDirectoryLocked(directory)
+	}
+}
+
+func (s *subtreeSizes) removeDirectoryLocked(directory ids.Inode) {
+	if count := s.findCounterLocked(directory); count != nil {
+		*count--
+		delete(s.current, directory)
+		delete(s.previous, directory)
 	}
 }
 
