@@ -40,8 +40,8 @@ type Cluster struct {
 	BeforePropose func(shard *Shard, command *shardpb.Command) error
 	// DropsDecisions makes ResolveLater do nothing, which leaves intents in place.
 	DropsDecisions bool
-	// PrepareCallCount counts the Prepare calls of all modes.
-	PrepareCallCount int
+	// PrepareCallCount counts the Prepare calls of all modes, and ResolveCallCount the Resolve calls.
+	PrepareCallCount, ResolveCallCount int
 
 	scheduler   scheduler
 	now         int64
@@ -252,15 +252,18 @@ func (p peers) Prepare(_ context.Context, request *shardpb.PrepareRequest) (*sha
 }
 
 func (p peers) Resolve(_ context.Context, request *shardpb.ResolveRequest) (*shardpb.ResolveResponse, error) {
+	p.ResolveCallCount++
 	return callPeer(p.Cluster, p.Shards[request.Group-1], (*txn.Driver).Resolve, request)
 }
 
-func (p peers) ResolveLater(group ids.GroupID, decision *shardpb.Decision) {
+func (p peers) ResolveLater(group ids.GroupID, decision *shardpb.Decision, onResolved func()) {
 	if !p.DropsDecisions {
 		p.Go(func() {
-			_, _ = p.Resolve(context.Background(), &shardpb.ResolveRequest{
+			if _, err := p.Resolve(context.Background(), &shardpb.ResolveRequest{
 				Group: uint32(group), Decisions: []*shardpb.Decision{decision},
-			})
+			}); err == nil {
+				onResolved()
+			}
 		})
 	}
 }

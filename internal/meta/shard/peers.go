@@ -31,8 +31,14 @@ type peers struct {
 	mu struct {
 		sync.Mutex
 		// unsent has an entry, possibly empty, for each shard with a running sender.
-		unsent map[ids.GroupID][]*shardpb.Decision
+		unsent map[ids.GroupID]decisionBatch
 	}
+}
+
+// decisionBatch has the arguments of ResolveLater calls for one shard.
+type decisionBatch struct {
+	decisions []*shardpb.Decision
+	callbacks []func()
 }
 
 func newPeers(service *Service) *peers {
@@ -42,7 +48,7 @@ func newPeers(service *Service) *peers {
 		IsImpaired: service.options.Router.IsImpaired,
 	})}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.mu.unsent = make(map[ids.GroupID][]*shardpb.Decision)
+	p.mu.unsent = make(map[ids.GroupID]decisionBatch)
 	return p
 }
 
@@ -101,36 +107,41 @@ func (p *peers) ReadAncestors(
 }
 
 // ResolveLater keeps one call in flight per shard, so decisions batch under load.
-func (p *peers) ResolveLater(group ids.GroupID, decision *shardpb.Decision) {
+func (p *peers) ResolveLater(group ids.GroupID, decision *shardpb.Decision, onResolved func()) {
 	p.service.metrics.countDecision(decision)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	unsent, hasSender := p.mu.unsent[group]
-	if p.ctx.Err() != nil || len(unsent) >= txn.MaxBatchDecisions {
+	if p.ctx.Err() != nil || len(unsent.decisions) >= txn.MaxBatchDecisions {
 		return
 	}
-	p.mu.unsent[group] = append(unsent, decision)
+	p.mu.unsent[group] = decisionBatch{append(unsent.decisions, decision), append(unsent.callbacks, onResolved)}
 	if !hasSender {
 		p.senders.Go(func() { p.sendDecisions(group) })
 	}
 }
 
 func (p *peers) sendDecisions(group ids.GroupID) {
-	for decisions := p.takeUnsent(group); len(decisions) > 0; decisions = p.takeUnsent(group) {
-		if _, err := p.Resolve(p.ctx, &shardpb.ResolveRequest{Group: uint32(group), Decisions: decisions}); err != nil {
+	for batch := p.takeUnsent(group); len(batch.decisions) > 0; batch = p.takeUnsent(group) {
+		request := &shardpb.ResolveRequest{Group: uint32(group), Decisions: batch.decisions}
+		if _, err := p.Resolve(p.ctx, request); err != nil {
 			p.service.options.Logger.Debug("left decisions to recovery", "shard", group,
-				"count", len(decisions), "error", err)
+				"count", len(batch.decisions), "error", err)
+			continue
+		}
+		for _, onResolved := range batch.callbacks {
+			onResolved()
 		}
 	}
 }
 
 // takeUnsent ends the group's sender if it returns nothing.
-func (p *peers) takeUnsent(group ids.GroupID) []*shardpb.Decision {
+func (p *peers) takeUnsent(group ids.GroupID) decisionBatch {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	decisions := p.mu.unsent[group]
-	if p.mu.unsent[group] = nil; len(decisions) == 0 {
+	batch := p.mu.unsent[group]
+	if p.mu.unsent[group] = (decisionBatch{}); len(batch.decisions) == 0 {
 		delete(p.mu.unsent, group)
 	}
-	return decisions
+	return batch
 }

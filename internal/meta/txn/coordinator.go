@@ -170,7 +170,7 @@ func (c *coordinator) finishAttempt(result *namespace.Result) {
 	for _, group := range slices.Compact(c.participants) {
 		// A commit has resolved the decider's own intents.
 		if group != c.options.Group || state == attemptAborted {
-			c.options.Peers.ResolveLater(group, decision)
+			c.sendDecision(group, decision)
 		}
 	}
 }

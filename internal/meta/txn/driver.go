@@ -54,8 +54,9 @@ type Peers interface {
 	GetSlotGroup(slot ids.Slot) ids.GroupID
 	Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error)
 	Resolve(ctx context.Context, request *shardpb.ResolveRequest) (*shardpb.ResolveResponse, error)
-	// ResolveLater sends a decision without waiting, and may drop it.
-	ResolveLater(group ids.GroupID, decision *shardpb.Decision)
+	// ResolveLater sends a decision without waiting, and may drop it. It calls onResolved, which must not block,
+	// if a Resolve call with the decision has succeeded.
+	ResolveLater(group ids.GroupID, decision *shardpb.Decision, onResolved func())
 	GetDecision(ctx context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error)
 	ReadAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error)
 }
@@ -107,6 +108,8 @@ type Driver struct {
 		linkQueues   map[ids.Inode][]*coordinator
 		// waitingReads has the sequence numbers of each inode's registered reads, in ascending order.
 		waitingReads map[ids.Inode]*list.List
+		// resolvedGroups has the participants that have acknowledged each logged decision.
+		resolvedGroups map[shardpb.TransactionID][]ids.GroupID
 	}
 	readSequence atomic.Uint64
 	// inquiries is the set of shardpb.TransactionID whose deciders a call without intents is asking.
@@ -137,6 +140,7 @@ func NewDriver(options Options) *Driver {
 	driver.mu.stagedCounts = make(map[ids.Inode]int)
 	driver.mu.linkQueues = make(map[ids.Inode][]*coordinator)
 	driver.mu.waitingReads = make(map[ids.Inode]*list.List)
+	driver.mu.resolvedGroups = make(map[shardpb.TransactionID][]ids.GroupID)
 	return driver
 }
 

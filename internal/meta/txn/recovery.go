@@ -29,6 +29,7 @@ func (d *Driver) Recover(ctx context.Context) error {
 	decisions := slices.DeleteFunc(d.options.Machine.ListDecisions(), func(decision *shardpb.Decision) bool {
 		return isNew(decision.Transaction)
 	})
+	d.deleteObsoleteAcknowledgements()
 
 	pass := &recoveryPass{Driver: d, failures: make(map[ids.GroupID]error)}
 	var err error
@@ -55,6 +56,31 @@ func (d *Driver) expireAbortedAttempts() {
 			delete(d.mu.attempts, id)
 		}
 	}
+}
+
+// sendDecision tells a participant the outcome. Its acknowledgement spares Recover a second call.
+func (d *Driver) sendDecision(group ids.GroupID, decision *shardpb.Decision) {
+	id := decision.Transaction.GetID()
+	d.options.Peers.ResolveLater(group, decision, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.mu.resolvedGroups[id] = append(d.mu.resolvedGroups[id], group)
+	})
+}
+
+func (d *Driver) isAcknowledged(group ids.GroupID, decision *shardpb.Decision) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Contains(d.mu.resolvedGroups[decision.Transaction.GetID()], group)
+}
+
+// deleteObsoleteAcknowledgements keeps those of the decisions that the current pass has seen.
+func (d *Driver) deleteObsoleteAcknowledgements() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.DeleteFunc(d.mu.resolvedGroups, func(id shardpb.TransactionID, _ []ids.GroupID) bool {
+		return !d.seenBefore[id]
+	})
 }
 
 type recoveryPass struct {
@@ -85,7 +111,9 @@ func (p *recoveryPass) retireDecisions(ctx context.Context, decisions []*shardpb
 	decisionsByGroup := make(map[ids.GroupID][]*shardpb.Decision)
 	for _, decision := range decisions {
 		for _, intent := range decision.Committed {
-			decisionsByGroup[ids.GroupID(intent.Group)] = append(decisionsByGroup[ids.GroupID(intent.Group)], decision)
+			if group := ids.GroupID(intent.Group); !p.isAcknowledged(group, decision) {
+				decisionsByGroup[group] = append(decisionsByGroup[group], decision)
+			}
 		}
 	}
 	for _, group := range slices.Sorted(maps.Keys(decisionsByGroup)) {

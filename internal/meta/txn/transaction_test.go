@@ -109,6 +109,17 @@ func TestRecoveryFinishesCommitOfDeadCoordinator(t *testing.T) {
 	f.requireFileIn(f.destination)
 }
 
+func TestParticipantGetsEachDecisionOnce(t *testing.T) {
+	for _, dropsDecisions := range []bool{false, true} {
+		f := newFixture(t)
+		f.Recover()
+		f.DropsDecisions, f.ResolveCallCount = dropsDecisions, 0
+		f.Mutate(f.newRename())
+		f.Recover()
+		require.Equal(t, 1, f.ResolveCallCount, "dropsDecisions is %v", dropsDecisions)
+	}
+}
+
 func TestRetryOfCommittedRenameGetsStoredResult(t *testing.T) {
 	f := newFixture(t)
 	request := f.NewRequest(f.newRename())

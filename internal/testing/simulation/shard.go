@@ -307,12 +307,14 @@ func (m *metadata) Resolve(_ context.Context, request *shardpb.ResolveRequest) (
 	})
 }
 
-func (m *metadata) ResolveLater(group ids.GroupID, decision *shardpb.Decision) {
+func (m *metadata) ResolveLater(group ids.GroupID, decision *shardpb.Decision, onResolved func()) {
 	m.world.GetCurrentProcess().Go(func() {
 		m.world.Sleep(m.world.DrawDuration(0, 50*time.Millisecond))
-		_, _ = m.Resolve(context.Background(), &shardpb.ResolveRequest{
+		if _, err := m.Resolve(context.Background(), &shardpb.ResolveRequest{
 			Group: uint32(group), Decisions: []*shardpb.Decision{decision},
-		})
+		}); err == nil {
+			onResolved()
+		}
 	})
 }
 
