@@ -89,8 +89,7 @@ func newDispatcher(fs *stoppableFileSystem, mountPoint string) (*dispatcher, err
 
 // serveRequests returns after the unmount.
 func (d *dispatcher) serveRequests() {
-	// A reader keeps its processor while it waits for a request, until the runtime's monitor thread
-	// takes it away. The responses of other nodes must not wait for that (journal/scheduler-overhead.md).
+	// A reader that has received a request must not wait for the processors that hash and encrypt blocks.
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + requestloop.MaxReaderCount)
 	go d.followBudget(d.fs.requests.Context(), memorybudget.ReadBudget)
 	d.fs.requests.Run()

@@ -47,10 +47,6 @@ const (
 // Device is a blocking descriptor of /dev/fuse. It must stay open until Loop.Run returns.
 type Device int
 
-func (d Device) Read(buffer []byte) (int, error) {
-	return unix.Read(int(d), buffer)
-}
-
 // IsReadable implements Queue.
 func (d Device) IsReadable() bool {
 	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(d), Events: unix.POLLIN}}, 0) // Read reports any error.
