@@ -29,8 +29,9 @@ var lastPauseRecord atomic.Pointer[pauseRecord]
 // WatchPauses makes each Deadline exclude the later pauses of this process.
 var WatchPauses = sync.OnceFunc(func() {
 	lastPauseRecord.Store(&pauseRecord{checkTime: time.Now()})
+	tickOrigin.Store(new(time.Now()))
 	go func() {
-		for range time.Tick(pauseCheckInterval) {
+		for SleepUntilTick(context.Background(), pauseCheckInterval) {
 			lastPauseRecord.Store(new(readPauses()))
 		}
 	}()

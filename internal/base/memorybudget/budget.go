@@ -74,7 +74,7 @@ func computeShare(limitBytes uint64) Budget {
 // ReadBudget returns the process's share of the lowest memory limit of its cgroup and its ancestors, or the limit of
 // the environment if that is lower. With an error it returns that of the environment.
 func ReadBudget() (Budget, error) {
-	limitBytes, err := memlimit.FromCgroup()
+	limitBytes, err := cgroupLimit.getLimit()
 	switch {
 	case err == nil:
 		return min(computeShare(limitBytes), environmentBudget), nil
@@ -89,7 +89,7 @@ func ReadBudget() (Budget, error) {
 // ctx ends. It also limits the Go runtime, unless the environment sets GOMEMLIMIT.
 func WatchBudget(ctx context.Context, logger *slog.Logger, apply func(context.Context, Budget)) {
 	current := Unlimited
-	for isFirst := true; isFirst || ctxtime.Sleep(ctx, pollInterval); isFirst = false {
+	for isFirst := true; isFirst || ctxtime.SleepUntilTick(ctx, pollInterval); isFirst = false {
 		next, err := ReadBudget()
 		if err != nil && isFirst {
 			logger.Warn("cannot read the memory limit of the cgroup", "error", err)

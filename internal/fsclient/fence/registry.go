@@ -64,7 +64,7 @@ func NewRegistry(
 
 // WatchPredecessors follows the records of earlier mounts until ctx ends.
 func (r *Registry) WatchPredecessors(ctx context.Context) {
-	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, predecessorPollInterval) {
+	for ; ctx.Err() == nil; ctxtime.SleepUntilTick(ctx, predecessorPollInterval) {
 		r.readPredecessors()
 		r.leaveUnusedWriterDirectory()
 	}

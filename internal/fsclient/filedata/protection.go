@@ -140,14 +140,8 @@ func (p *protection) release() {
 // maintainHolds replaces old pins with holds and releases unused holds, until
 // the store closes. A failed update is repeated in the next period.
 func (s *Store) maintainHolds() {
-	ticks := time.Tick(holdCheckPeriod)
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case now := <-ticks:
-			s.updateHolds(now)
-		}
+	for ctxtime.SleepUntilTick(s.ctx, holdCheckPeriod) {
+		s.updateHolds(time.Now())
 	}
 }
 

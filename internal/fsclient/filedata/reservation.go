@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -311,19 +312,14 @@ func (r *reservation) takeRenewal(now time.Time) bool {
 func (s *Store) maintainReservations() {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ticks := time.Tick(reservationCheckPeriod)
-	for {
-		select {
-		case now := <-ticks:
-			calls.Go(func() { s.renewReservations(s.ctx, now, renewalPeriod) })
-		case <-s.ctx.Done():
-			for r := range s.reservations.Range {
-				r.(*reservation).truncate(0)
-			}
-			s.renewReservations(context.Background(), time.Now().Add(2*renewalPeriod), releaseTimeout)
-			return
-		}
+	for ctxtime.SleepUntilTick(s.ctx, reservationCheckPeriod) {
+		now := time.Now()
+		calls.Go(func() { s.renewReservations(s.ctx, now, renewalPeriod) })
 	}
+	for r := range s.reservations.Range {
+		r.(*reservation).truncate(0)
+	}
+	s.renewReservations(context.Background(), time.Now().Add(2*renewalPeriod), releaseTimeout)
 }
 
 // renewReservations makes the renewals that are due at now, and waits for them up to timeout.

@@ -32,7 +32,7 @@ func chooseMaxNodeCount(budget memorybudget.Budget) int {
 
 // runNodePruning bounds the number of nodes until ctx ends. It can wait for the kernel's lock of a directory.
 func (fs *fileSystem) runNodePruning(ctx context.Context) {
-	for ctxtime.Sleep(ctx, maintenanceInterval) {
+	for ctxtime.SleepUntilTick(ctx, maintenanceInterval) {
 		budget, _ := memorybudget.ReadBudget() // WatchBudget logs the error.
 		maxCount := chooseMaxNodeCount(budget)
 		if fs.nodes.size.Load() <= int64(maxCount) {

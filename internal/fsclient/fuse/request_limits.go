@@ -46,7 +46,7 @@ func (l requestLimits) getReadAheadBytes() int { return l.totalBytes / 3 }
 // followBudget applies changes of the memory limit to the buffers of requests, until ctx ends. The size of a
 // request cannot change, so fewer of them fit a limit that was lowered.
 func (d *dispatcher) followBudget(ctx context.Context, readBudget func() (memorybudget.Budget, error)) {
-	for ctxtime.Sleep(ctx, time.Second) {
+	for ctxtime.SleepUntilTick(ctx, time.Second) {
 		if budget, err := readBudget(); err == nil {
 			limits := chooseRequestLimits(budget)
 			d.fs.gate.currentBytes.Store(int64(limits.totalBytes))

@@ -12,7 +12,7 @@ import (
 // runUnsealDetection makes the handles of unsealed trees follow appends, until ctx ends. A handle of a sealed file has
 // no reader lease, and the kernel never asks for its size.
 func (fs *fileSystem) runUnsealDetection(ctx context.Context) {
-	for ctxtime.Sleep(ctx, maintenanceInterval) {
+	for ctxtime.SleepUntilTick(ctx, maintenanceInterval) {
 		if !fs.hasSealedNodes.Load() {
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
@@ -91,18 +92,14 @@ func (t *Table) FindFile(number ids.Inode) *File {
 
 // RunMaintenance saves logs and lets readers follow growing files, until ctx ends.
 func (t *Table) RunMaintenance(ctx context.Context) {
-	for ticks := time.Tick(maintenanceInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case now := <-ticks:
-			for key := range t.openFiles.Range {
-				// The holder of mu may be waiting for a shard, which must not delay other files.
-				if f := key.(*File); f.mu.TryLock() {
-					f.startLogSavesLocked(ctx, now)
-					f.startGrowthPollLocked(ctx, now)
-					f.mu.Unlock()
-				}
+	for ctxtime.SleepUntilTick(ctx, maintenanceInterval) {
+		now := time.Now()
+		for key := range t.openFiles.Range {
+			// The holder of mu may be waiting for a shard, which must not delay other files.
+			if f := key.(*File); f.mu.TryLock() {
+				f.startLogSavesLocked(ctx, now)
+				f.startGrowthPollLocked(ctx, now)
+				f.mu.Unlock()
 			}
 		}
 	}
