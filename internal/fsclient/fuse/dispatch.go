@@ -80,8 +80,8 @@ func newDispatcher(fs *stoppableFileSystem, mountPoint string) (*dispatcher, err
 	}
 
 	fs.requests = requestloop.New(requestloop.Options{
-		Queue: d.device, AllocateBuffer: fs.gate.allocateBuffer, Serve: d.serveRequest, Logger: fs.options.Logger,
-		TryServe: d.serveLeasedLookup, HasIdleCPU: procfs.HasIdleCPU,
+		Queue: requestloop.NewDeviceQueue(d.device), AllocateBuffer: fs.gate.allocateBuffer, Serve: d.serveRequest,
+		TryServe: d.serveLeasedLookup, HasIdleCPU: procfs.HasIdleCPU, Logger: fs.options.Logger,
 		MinReadBytes: requestHeaderBytes + namespacepb.MaxXattrValueLength,
 	})
 	return d, nil
@@ -89,7 +89,8 @@ func newDispatcher(fs *stoppableFileSystem, mountPoint string) (*dispatcher, err
 
 // serveRequests returns after the unmount.
 func (d *dispatcher) serveRequests() {
-	// A reader that has received a request must not wait for the processors that hash and encrypt blocks.
+	// While requests are frequent, a waiting reader keeps its processor until the runtime's monitor thread
+	// takes it away. The responses of other nodes must not wait for that (journal/scheduler-overhead.md).
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + requestloop.MaxReaderCount)
 	go d.followBudget(d.fs.requests.Context(), memorybudget.ReadBudget)
 	d.fs.requests.Run()

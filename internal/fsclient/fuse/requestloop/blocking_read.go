@@ -18,8 +18,8 @@ func exitSystemCall()
 // annotateRead is nil without the race detector.
 var annotateRead func(descriptor int)
 
-// Read implements Queue. It releases its processor while it waits.
-func (d Device) Read(buffer []byte) (int, error) {
+// readWithoutProcessor is unix.Read that releases its processor while it waits.
+func (d Device) readWithoutProcessor(buffer []byte) (int, error) {
 	length, errno := readBlocking(uintptr(d), unsafe.SliceData(buffer), uintptr(len(buffer)))
 	if errno != 0 {
 		return -1, errno

@@ -47,12 +47,6 @@ const (
 // Device is a blocking descriptor of /dev/fuse. It must stay open until Loop.Run returns.
 type Device int
 
-// IsReadable implements Queue.
-func (d Device) IsReadable() bool {
-	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(d), Events: unix.POLLIN}}, 0) // Read reports any error.
-	return readyCount > 0
-}
-
 // IsDisconnected reports whether the kernel has ended the connection.
 func (d Device) IsDisconnected() bool {
 	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(d)}}, 0) // POLLERR needs no request.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -26,13 +27,13 @@ func TestWaitingReaderLetsAllThreadsSleep(t *testing.T) {
 	for attempt := 0; attempt < 200 && minSleepCount > maxSleepCount; attempt++ {
 		// The monitor thread stops polling during this read, and restarts at its highest rate.
 		require.NoError(t, unix.TimerfdSettime(timer, 0, &unix.ItimerSpec{Value: unix.Timespec{Nsec: 50e6}}, nil))
-		_, err := Device(timer).Read(buffer)
+		_, err := NewDeviceQueue(Device(timer)).Read(buffer)
 		require.NoError(t, err)
 		startCount := countSleeps()
 		for range readCount {
 			runtime.Gosched() // As in a handler that has waited. The processor is otherwise taken away sooner.
 			require.NoError(t, unix.TimerfdSettime(timer, 0, &delay, nil))
-			_, err := Device(timer).Read(buffer)
+			_, err := NewDeviceQueue(Device(timer)).Read(buffer)
 			require.NoError(t, err)
 		}
 		minSleepCount = min(minSleepCount, countSleeps()-startCount)
@@ -51,9 +52,22 @@ func TestReadSurvivesCollectionsAndReportsErrors(t *testing.T) {
 		_, _ = unix.Write(pipe[1], []byte("request"))
 	}()
 	buffer := make([]byte, 16)
-	length, err := Device(pipe[0]).Read(buffer)
+	length, err := NewDeviceQueue(Device(pipe[0])).Read(buffer)
 	require.NoError(t, err)
 	require.Equal(t, "request", string(buffer[:length]))
-	_, err = Device(pipe[1]).Read(buffer)
+	_, err = NewDeviceQueue(Device(pipe[1])).Read(buffer)
 	require.ErrorIs(t, err, unix.EBADF)
+}
+
+func TestRequestsAreFrequentOnlyAtAHighRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewDeviceQueue(-1)
+		for _, interval := range []time.Duration{100 * time.Microsecond, time.Millisecond, 200 * time.Microsecond} {
+			for range rateSampleCount {
+				time.Sleep(interval)
+				queue.recordRequest()
+			}
+			require.Equal(t, interval < time.Millisecond, queue.areRequestsFrequent.Load(), interval)
+		}
+	})
 }
