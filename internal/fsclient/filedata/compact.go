@@ -33,22 +33,26 @@ const (
 // chunk into one block that replaces them. It keeps logs (F4) and
 // databases fast to read. It changes no byte, so a failure is harmless. The
 // caller holds operationMu.
-func (w *Writer) compactChunks(ctx context.Context) {
-	status := w.GetStatus()
-	if status.Base.ID%compactionPeriod != compactionPeriod-1 {
+func (w *Writer) compactChunks(ctx context.Context, chunkStarts []int64) {
+	if len(chunkStarts) == 0 {
 		return
 	}
-	w.mu.RLock()
-	chunkStarts := slices.Collect(maps.Keys(w.buffers)) // In random order, so that each gets a turn.
-	w.mu.RUnlock()
-	deadline := time.Now().Add(compactionTimeout)
-	for _, chunkStart := range chunkStarts[:min(len(chunkStarts), maxCompactedChunks)] {
-		if err := w.compactChunk(ctx, deadline, chunkStart, status); err != nil {
-			w.store.options.Logger.Debug("skipped the merging of small extents", "inode",
-				status.Base.Inode, "offset", chunkStart, "error", err)
-			return
-		}
+	status, deadline := w.GetStatus(), time.Now().Add(compactionTimeout)
+	err := runRewrites(chunkStarts, func(chunkStart int64) error {
+		return w.compactChunk(ctx, deadline, chunkStart, status)
+	})
+	if err != nil {
+		w.store.options.Logger.Debug("skipped the merging of small extents", "inode", status.Base.Inode, "error", err)
 	}
+}
+
+// chooseCompactedChunksLocked returns the starts of the chunks that a save passes to compactChunks.
+func (w *Writer) chooseCompactedChunksLocked() []int64 {
+	if w.version.ID%compactionPeriod != compactionPeriod-1 {
+		return nil
+	}
+	chunkStarts := slices.Collect(maps.Keys(w.buffers)) // In random order, so that each gets a turn.
+	return chunkStarts[:min(len(chunkStarts), maxCompactedChunks)]
 }
 
 func (w *Writer) compactChunk(ctx context.Context, deadline time.Time, chunkStart int64, status Status) error {

@@ -2,7 +2,9 @@ package filedata
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,4 +68,38 @@ func TestCopyInSmallCallsUploadsNothing(t *testing.T) {
 	store.save(writer)
 	require.Equal(t, len(data), store.cluster.getCounters().putBytes)
 	store.requireSaved(testInode, data)
+}
+
+// requireConcurrentPuts saves writer, and expects putCount puts that are all in flight together.
+func (s *testStore) requireConcurrentPuts(writer *Writer, putCount int32) {
+	var startedCount atomic.Int32
+	var hasTimedOut atomic.Bool
+	allStarted := make(chan struct{})
+	s.cluster.beforePut = func() error {
+		if startedCount.Add(1) == putCount {
+			close(allStarted)
+		}
+		select {
+		case <-allStarted:
+		case <-time.After(waitTimeout):
+			hasTimedOut.Store(true)
+		}
+		return nil
+	}
+	s.save(writer)
+	require.False(s.t, hasTimedOut.Load(), "a put waited for the end of another")
+	require.Equal(s.t, putCount, startedCount.Load())
+}
+
+func TestSaveTrimsChunksBesideItsUploads(t *testing.T) {
+	store, expected := newTestStore(t, newFakeCluster(), 0), makeData(1, rewriteConcurrency*chunkSize)
+	store.replaceFile(testInode, expected)
+	writer := store.openWriter(testInode)
+	for chunkStart := int64(0); chunkStart < int64(len(expected)); chunkStart += chunkSize {
+		require.NoError(t, writer.PunchHole(t.Context(), chunkStart+100, chunkSize-200))
+		clear(expected[chunkStart+100:][:chunkSize-200])
+	}
+	store.write(writer, []byte("end"), len(expected))
+	store.requireConcurrentPuts(writer, rewriteConcurrency+1)
+	store.requireSaved(testInode, append(expected, "end"...))
 }

@@ -2,12 +2,57 @@ package filedata
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 )
+
+// rewriteConcurrency bounds the chunks that one writer rewrites at a time. Each needs a get, a put and a buffer.
+const rewriteConcurrency = 4
+
+// runRewrites calls rewrite concurrently for chunks, which describe disjoint ranges. It starts no call after an error.
+func runRewrites[Chunk any](chunks []Chunk, rewrite func(Chunk) error) error {
+	var rewrites errgroup.Group
+	var hasFailed atomic.Bool
+	rewrites.SetLimit(rewriteConcurrency)
+	for _, chunk := range chunks {
+		rewrites.Go(func() error {
+			if hasFailed.Load() {
+				return nil
+			}
+			err := rewrite(chunk)
+			hasFailed.CompareAndSwap(false, err != nil)
+			return err
+		})
+	}
+	return rewrites.Wait()
+}
+
+// uploadAndRewrite starts the uploads of a save, and meanwhile trims and compacts. The caller holds operationMu.
+func (w *Writer) uploadAndRewrite(ctx context.Context, mayRewriteBase bool) {
+	var compactedChunks []int64
+	w.mu.Lock()
+	if mayRewriteBase {
+		compactedChunks = w.chooseCompactedChunksLocked()
+	}
+	for chunkStart, buffer := range w.buffers {
+		if !slices.Contains(compactedChunks, chunkStart) {
+			w.sealBufferLocked(buffer)
+		}
+	}
+	w.mu.Unlock()
+	w.trimOverlay(ctx)
+	if mayRewriteBase {
+		w.trimBase(ctx)
+		w.compactChunks(ctx, compactedChunks)
+	}
+}
 
 // rewriteExtents stores the current bytes of extents, which span at most chunkSize, as one block. The overlay
 // refers to it only after its upload, so a failure changes nothing. The caller holds operationMu.

@@ -84,12 +84,8 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 		}
 	}
 	saveTime := time.Now()
-	w.trimOverlay(ctx)
 	// Compaction adds unchanged bytes to the commit, which a merge would apply too.
-	if options.LockedRanges == nil {
-		w.trimBase(ctx)
-		w.compactChunks(ctx)
-	}
+	w.uploadAndRewrite(ctx, options.LockedRanges == nil)
 	if err := w.flushBuffers(ctx); err != nil {
 		return nil, err
 	}

@@ -47,16 +47,19 @@ func (w *Writer) recordWrittenBytes(ctx context.Context, byteCount int) {
 // holds operationMu.
 func (w *Writer) trimOverlay(ctx context.Context) {
 	w.untrimmedBytes = 0
+	var chunks [][]extent
 	for extents := w.listTrimmableExtents(); len(extents) > 0; {
 		count := 1
 		for count < len(extents) && extents[count].end() <= getChunkStart(extents[0].offset)+chunkSize {
 			count++
 		}
-		if err := w.rewriteExtents(ctx, time.Now().Add(trimTimeout), extents[:count]); err != nil {
-			w.logTrimFailure(err)
-			return
-		}
-		extents = extents[count:]
+		chunks, extents = append(chunks, extents[:count]), extents[count:]
+	}
+	err := runRewrites(chunks, func(extents []extent) error {
+		return w.rewriteExtents(ctx, time.Now().Add(trimTimeout), extents)
+	})
+	if err != nil {
+		w.logTrimFailure(err)
 	}
 }
 
@@ -85,11 +88,12 @@ func (w *Writer) listTrimmableExtents() []extent {
 // trimBase is like trimOverlay for the blocks of the base. It adds their slices to
 // the changed ranges.
 func (w *Writer) trimBase(ctx context.Context) {
-	for _, chunkStart := range w.listCutChunks() {
-		if _, err := w.trimChunk(ctx, chunkStart); err != nil {
-			w.logTrimFailure(err)
-			return
-		}
+	err := runRewrites(w.listCutChunks(), func(chunkStart int64) error {
+		_, err := w.trimChunk(ctx, chunkStart)
+		return err
+	})
+	if err != nil {
+		w.logTrimFailure(err)
 	}
 }
 
