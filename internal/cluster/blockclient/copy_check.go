@@ -100,6 +100,8 @@ type checkedBlock struct {
 	// holders have shown a copy, and spares have shown none. hasFragment ignores the fragment's stamp.
 	holders, spares, fragmentOwners []*placement.Node
 	hasFragment                     bool
+	// hasAskedAll is set once every candidate has a query.
+	hasAskedAll bool
 	// cancelRestoration is nil unless a restoration has started.
 	cancelRestoration context.CancelFunc
 	isQueued          bool
@@ -114,6 +116,8 @@ type nodeQuery struct {
 	remainingCount int
 	// hasFailed is set if the node is down or hung, or if its last call has failed.
 	hasFailed bool
+	// isSuspect is set if the node's machine was known to be slow.
+	isSuspect bool
 }
 
 // isAwaited reports whether the query lacks an answer that is expected within timeout.
@@ -146,10 +150,8 @@ func (check *copyCheck) run(ctx context.Context) {
 	defer check.restorer.waitForRestorations()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	check.askNodes(ctx, func(checked *checkedBlock) []*placement.Node {
-		return check.client.locations.listExpectedHolders(check.clusterMap, checked.Hash)
-	})
-	timer := time.NewTimer(checkHedgeDelay)
+	check.askNodes(ctx, check.takeFirstNodes)
+	startTime, timer := time.Now(), time.NewTimer(recheckInterval)
 	defer timer.Stop()
 	for hasHedged, hasTimerFired := false, false; check.unsafeCount > 0; {
 		now := time.Now()
@@ -157,16 +159,16 @@ func (check *copyCheck) run(ctx context.Context) {
 			return query.isAwaited(now, checkTimeout)
 		})
 		if hasTimerFired || !isAwaiting && !check.restorer.isRunning() {
-			if hasTimerFired = false; !hasHedged {
+			hasTimerFired = false
+			timer.Reset(recheckInterval)
+			if !hasHedged && (!isAwaiting || now.Sub(startTime) >= checkHedgeDelay) {
 				hasHedged = true
-				check.askNodes(ctx, check.listUnaskedCandidates)
-				timer.Reset(recheckInterval)
+				check.askNodes(ctx, check.takeUnaskedCandidates)
 				continue
 			}
 			if check.restorer.queueRestorations(ctx, now); !isAwaiting && !check.restorer.isRunning() {
 				return
 			}
-			timer.Reset(recheckInterval)
 		}
 		select {
 		case answer := <-check.answers:
@@ -183,8 +185,24 @@ func (check *copyCheck) run(ctx context.Context) {
 	}
 }
 
-// listUnaskedCandidates returns the further nodes that may have a new copy or a fragment of checked.
-func (check *copyCheck) listUnaskedCandidates(checked *checkedBlock) []*placement.Node {
+// takeFirstNodes returns the expected holders of checked, or all candidates if one of those is known to be slow.
+func (check *copyCheck) takeFirstNodes(checked *checkedBlock) []*placement.Node {
+	holders := check.client.locations.listExpectedHolders(check.clusterMap, checked.Hash)
+	if check.client.containsSlowNode(holders) {
+		return check.takeUnaskedCandidates(checked)
+	}
+	return holders
+}
+
+func (c *Client) containsSlowNode(nodes []*placement.Node) bool {
+	now := time.Now()
+	return slices.ContainsFunc(nodes, func(node *placement.Node) bool { return c.puts.isMachineSlow(node, now) })
+}
+
+// takeUnaskedCandidates returns the further nodes that may have a new copy or a fragment of checked, which the
+// caller must ask.
+func (check *copyCheck) takeUnaskedCandidates(checked *checkedBlock) []*placement.Node {
+	checked.hasAskedAll = true
 	group := placement.GetGroup(checked.Hash)
 	candidates := check.clusterMap.GetCandidates(group)
 	if check.clusterMap.Record().Coding != nil {
@@ -215,6 +233,7 @@ func (check *copyCheck) askNodes(ctx context.Context, listNodes func(*checkedBlo
 		query := &nodeQuery{
 			node: node, progressTime: now, remainingCount: len(indexes),
 			hasFailed: node.Down || check.client.puts.isHung(node.ID, now),
+			isSuspect: check.client.puts.isMachineSlow(node, now),
 		}
 		check.queries = append(check.queries, query)
 		for _, index := range indexes {

@@ -18,6 +18,7 @@ import (
 
 const (
 	// A node is late after hungFactor times the median latency of the check's answers, and minRestorationDelay.
+	// On a machine that is known to be slow, recheckInterval replaces that minimum.
 	minRestorationDelay = 200 * time.Millisecond
 	// The restorations of one check have at most maxRestoredBytes in flight. Each counts as minRestorationCost or more.
 	maxRestoredBytes   = 16 * block.MaxSize
@@ -62,12 +63,14 @@ func (r *restorer) queueRestorations(ctx context.Context, now time.Time) {
 	}
 	latencies := r.check.latencies
 	slices.Sort(latencies)
-	lateDelay := min(max(hungFactor*latencies[len(latencies)/2], minRestorationDelay), checkTimeout)
-	isAwaited := func(query *nodeQuery) bool { return query.isAwaited(now, lateDelay) }
+	lateDelay := min(max(hungFactor*latencies[len(latencies)/2], recheckInterval), checkTimeout)
+	isAwaited := func(query *nodeQuery) bool {
+		return query.isAwaited(now, lateDelay) || !query.isSuspect && query.isAwaited(now, minRestorationDelay)
+	}
 	for index := range r.check.blocks {
 		checked := &r.check.blocks[index]
 		// Copies would triple the space of a coded block.
-		if !checked.isSafe && !checked.isQueued && !checked.hasFragment &&
+		if !checked.isSafe && !checked.isQueued && checked.hasAskedAll && !checked.hasFragment &&
 			len(checked.holders)+len(checked.spares) >= placement.CopyCount &&
 			!slices.ContainsFunc(checked.pending, isAwaited) {
 			checked.isQueued, r.queue = true, append(r.queue, checked)
@@ -102,6 +105,11 @@ func (r *restorer) recordResult(ctx context.Context, result restorationResult) b
 	if result.err == nil {
 		r.check.client.metrics.restoredBlocks.Inc()
 		r.check.markSafe(result.checked)
+		for _, query := range result.checked.pending {
+			if !query.hasFailed && query.remainingCount > 0 {
+				r.check.client.machines.recordOvertaken(query.node) // Later puts then avoid its machine.
+			}
+		}
 	} else if !result.checked.isSafe && fserr.Is(result.err, fserr.Unavailable) && ctx.Err() == nil {
 		r.err = result.err
 		return false

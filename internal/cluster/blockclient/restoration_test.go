@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -175,4 +176,25 @@ func TestStampReplacesOnlyTheCopyOfASlowNode(t *testing.T) {
 	require.NoError(t, cluster.client.Stamp(t.Context(), hash, 100, restorationEpoch))
 	require.Equal(t, []int32{0, 0, 1}, listPutCounts(candidates[1:]...))
 	require.Len(t, cluster.listStampedIndexes(hash, restorationEpoch), placement.CopyCount)
+}
+
+// Otherwise each stamp of a clone would wait for the same machine again.
+func TestCheckRemembersASlowMachineAndThenAsksAllCandidatesFirst(t *testing.T) {
+	cluster := newFakeCluster(t, 4, longTimeout)
+	hash, candidates := cluster.storeCopies(0, 1, 2)
+	owners, now := cluster.GetMap().GetOwners(placement.GetGroup(hash)), time.Now()
+	candidates[0].pause()
+	// This ping never ends, because the server of a fake node would answer a real one.
+	cluster.client.machines.pings[owners[0].ID] = &ping{startTime: now.Add(time.Hour), lateTime: now}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	countFirstQueries := func() int {
+		cluster.client.locations.recordHolders(cluster.GetMap(), hash, owners)
+		check := cluster.client.newCopyCheck([]block.Range{{Hash: hash}}, 0)
+		check.askNodes(ended, check.takeFirstNodes)
+		return len(check.queries)
+	}
+	require.Equal(t, placement.CopyCount, countFirstQueries())
+	require.True(t, cluster.confirmCopies(block.Range{Hash: hash, BlockLength: 100}))
+	require.Equal(t, len(candidates), countFirstQueries())
 }

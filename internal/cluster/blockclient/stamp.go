@@ -55,6 +55,9 @@ func (c *Client) stampResponsiveCopies(ctx context.Context, whole block.Range, e
 			return found, nil
 		})
 		lateDelay := max(lateFactor*c.stamps.getMedianLatency(whole.BlockLength), checkHedgeDelay)
+		if c.containsSlowNode(expected) {
+			lateDelay = 0
+		}
 		hedge := time.AfterFunc(lateDelay, func() { _, _ = findOtherHolders() }) // The call below gets the result.
 		isStamped := c.stampCopies(attemptCtx, whole, epoch, holders)
 		if hedge.Stop(); isStamped {

@@ -178,9 +178,14 @@ func (t *nodeTracker) getMedianLatency(byteCount int) time.Duration {
 	return t.medianLatencies[getSizeClass(byteCount)]
 }
 
+// isMachineSlow reports whether this client or the control leader has found the machine of node slow.
+func (t *nodeTracker) isMachineSlow(node *placement.Node, now time.Time) bool {
+	return t.machines.isSlow(node, now) || t.prober.slowNodes.Contains(node.ID)
+}
+
 // getHealthRankLocked returns 0 for a healthy node and more for a worse one.
 func (t *nodeTracker) getHealthRankLocked(node *placement.Node, now time.Time) int {
-	isMachineSlow := t.machines.isSlow(node, now) || t.prober.slowNodes.Contains(node.ID)
+	isMachineSlow := t.isMachineSlow(node, now)
 	switch state := t.getStateLocked(node.ID); {
 	case node.Down:
 		return 3
