@@ -20,7 +20,8 @@ import (
 //
 // With maxFailedNodeCount hedged attempts in flight only the last rule applies:
 // so many unresponsive nodes point at overload, of them or of the client.
-// A small write is exempt if other nodes are known to be faster, and spare.go has the exception for other writes.
+// An attempt without a large payload is exempt if other nodes are known to be faster, and spare.go has a further
+// exception for writes.
 // An attempt whose transfer is progressing also needs a trial of its transferWindow.
 const (
 	maxFailedNodeCount = placement.CopyCount - 1
@@ -165,7 +166,7 @@ func (q *quorum) isHedgingSuspended(running *attempt, now time.Time) bool {
 		return true
 	}
 	// Each of these shows that neither this client nor the whole cluster is slow.
-	if q.isWrite() && (q.isSmall() || running.isPing) &&
+	if (!q.isWrite() || q.isSmall() || running.isPing) &&
 		(!q.timelyStartTime.IsZero() || q.client.machines.isSlow(running.node, now)) {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 )
 
@@ -70,4 +71,21 @@ func TestSmallPutReplacesThreeOwnersOnSlowMachinesWhenTheyAreLate(t *testing.T) 
 	q.hedgeLateAttempts(now)
 	require.True(t, q.startAttempts(t.Context(), now))
 	require.Equal(t, slices.Concat(candidates[:3], candidates[4:7]), q.listPayloadNodes())
+}
+
+// A put may have bypassed the owners, and every holder of a fragment can serve a coded block.
+func TestGetPassesThreeOwnersOnSlowMachines(t *testing.T) {
+	cluster := newFakeCluster(t, placement.CandidateCount, longTimeout)
+	client, owners, now := cluster.client, cluster.GetMap().GetOwners(0), time.Now()
+	last := &attempt{node: owners[2], startTime: now.Add(-time.Second)}
+	q := &quorum{
+		operation: operation{byteCount: block.MaxSize, requiredCount: 1, tracker: client.gets}, client: client,
+		inFlight: []*attempt{{node: owners[0], isHedged: true}, {node: owners[1], isHedged: true}, last},
+	}
+	q.hedgeLateAttempts(now)
+	require.False(t, last.isHedged)
+	client.machines.pings[last.node.ID] = &ping{startTime: now, lateTime: now}
+	client.machines.recordOvertaken(last.node)
+	q.hedgeLateAttempts(now.Add(recheckInterval))
+	require.True(t, last.isHedged)
 }

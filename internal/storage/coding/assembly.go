@@ -18,8 +18,6 @@ const (
 	hedgeDelay      = 200 * time.Millisecond
 	maxHedgeDelay   = 2 * time.Second
 	hedgesPerSecond = 20
-	// suspectDuration is how long reads avoid a node that was slower than the decoding without it.
-	suspectDuration = 2 * time.Second
 )
 
 // span is the bytes [start, end) of a slice.
@@ -97,7 +95,7 @@ func (coder *Coder) assembleRange(ctx context.Context, part block.Range, isForCl
 		if started.isDone {
 			bufpool.Put(started.payload)
 		} else if err == nil && started.isLate {
-			coder.suspectUntil.Store(started.node.ID, time.Now().Add(suspectDuration))
+			coder.suspects.addSuspect(started.node.ID)
 		}
 	}
 	return a.output, err
@@ -113,19 +111,21 @@ func (a *assembly) getStoredColumn(index int) span {
 	return span{a.column.start, min(a.column.end, fragment.GetSliceLength(a.part.BlockLength, index))}
 }
 
-func (a *assembly) isAvoided(node *placement.Node) bool {
-	if node == nil || node.Down {
-		return true
-	}
-	until, isSuspect := a.suspectUntil.Load(node.ID)
-	return isSuspect && time.Now().Before(until.(time.Time))
+// isAvoided reports whether the assembly does without the owner of the fragment with index.
+func (a *assembly) isAvoided(index int) bool {
+	owner := a.stripe[index]
+	return owner == nil || owner.Down || a.suspects.isSuspect(owner.ID, func() bool {
+		return a.tryFetch(owner, &storagepb.GetFragmentRequest{
+			Hash: a.part.Hash[:], Index: uint32(index), WithPrefix: true,
+		})
+	})
 }
 
 func (a *assembly) waitForRange(ctx context.Context) error {
 	for index := range fragment.DataCount {
 		if direct := a.getDirectSpan(index); direct.getLength() == 0 {
 			continue
-		} else if a.isAvoided(a.stripe[index]) {
+		} else if a.isAvoided(index) {
 			a.requiredCount = fragment.DataCount
 		} else {
 			a.startFetch(ctx, &fetch{node: a.stripe[index], index: index, span: direct, withPrefix: a.fetches == nil})
@@ -198,11 +198,11 @@ func (a *assembly) fetchColumns(ctx context.Context) {
 	}
 	var unstarted []int
 	expectedCount := 0
-	for index, owner := range a.stripe {
+	for index := range a.stripe {
 		isStarted, hasFailed := a.hasColumnFetch(nil, index)
 		if isStarted || a.getStoredColumn(index).getLength() == 0 {
 			expectedCount++
-		} else if !hasFailed && !a.isAvoided(owner) {
+		} else if !hasFailed && !a.isAvoided(index) {
 			unstarted = append(unstarted, index)
 		}
 	}

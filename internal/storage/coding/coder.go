@@ -17,7 +17,6 @@ package coding
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -86,8 +85,7 @@ type Coder struct {
 
 	assemblyBudget *memorybudget.Semaphore
 	hedgeBudget    *rate.Limiter
-	// suspectUntil maps an ids.NodeID to the time.Time until which reads decode without that node.
-	suspectUntil sync.Map
+	suspects       suspectSet
 	// isReporting is set while a report of wrong fragments is in progress.
 	isReporting atomic.Bool
 
