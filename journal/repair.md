@@ -35,7 +35,8 @@ directory, and `vulcan status` was healthy 1.6, 1.8 and 2.1 s later.
 
 Hand-overs first started 0.5 s after a put went past an owner. On an overloaded machine a wave of 800 jobs made 150 to
 700 of them, and in one 5 s profile of a node their rereads took 8% of its CPU time. Such a block has three copies
-already, so a busy node now waits up to a minute. The gain of that was not measured separately.
+already, so a busy node now waits up to a minute. The gain of that was not measured separately. The audit undid that delay
+([slow-storage-nodes.md](slow-storage-nodes.md#handoffs)).
 
 ## Full owners
 

@@ -62,6 +62,8 @@ and a link must lose five within its window. The warning probably came only beca
 In `wave-storage-delay` (MTU 65,000, on a loaded machine) the node was named after 10.9, 11.6 and 11.7 s. Before, it took 22.3 s once, and two
 runs were stopped after 120 s without it. The cost is at most 64 small calls a second on each suspect link. It was not measured at full size.
 
+[slow-storage-nodes.md](slow-storage-nodes.md) limits these pings and the transfers on slow links, and adds a faster verdict that starts no repair.
+
 ## Unhealthy without a fault
 
 Hedged puts leave blocks on other candidates than their owners. Each audit found up to 1,524 of them in a healthy wave, and `status` was unhealthy
