@@ -60,13 +60,21 @@ That scenario accepts any problem that names the node, and at a small scale the 
 **The first version lost** on the loaded machine, with a link of 30 Mbit/s: saves took 152 ms instead of 66, and repair fetched 186 MiB instead of 17 (one run each).
 The transfers every second, 6 MiB/s, exceeded that link by themselves, so the four nodes became impaired as before. They are now frequent only until the median
 agrees with the latest one, which delays the end of an impairment by up to 3 s. That run was not repeated. Its nodes also got only three puts a second, and a second
-without a call counts as idle and releases the handoffs. That is unchanged.
+without a call released the handoffs.
 
 ## Handoffs
 
 A busy node keeps them for 2.5 to 5 minutes, at random. A lower rate instead would spread the same work over the wave. An owner first asks without requesting repair.
 Between changes of the repair version it asks only every 2.5 to 5 minutes, because every known loss of a copy changes that version or is noticed by a holder.
-**The cost:** on a busy node, a loss that has neither effect is found up to 5 minutes later. `vulcan gc run` always checks. The gain of the presumption was not measured; it needs hundreds of nodes.
+**The cost:** on a busy node, a loss that has neither effect is found up to 5 minutes later. `vulcan gc run` always checks.
+
+**At full size the first version moved more, not less.** No node was impaired and the slowest storage machine's echoes had a p90 of 0.2 s, with 60 to 120 nodes avoided. But repair fetched
+690 KiB per job. A pause of 5 s between the set-up and the wave counted as idle, and a GC cycle fell into it. All nodes started all handoffs at once, opened 200,000 connections
+and moved 25 GiB into the wave's first 12 s. Passes that waited for a slow owner then took the wave's new blocks along. An owner also asked only the first six candidates, and requested
+repair for the few blocks that lay further back, which moved their whole groups.
+
+So a pause must now last half as long as the load before it, up to 15 s for a holder and 45 s for an owner. Handoffs start in ten batches, skip the groups of a slow
+owner, and omit the two rounds for degraded blocks. An owner asks all holders. [wave-at-full-size.md](wave-at-full-size.md) has the later runs.
 
 ## The node's own cost
 

@@ -3,7 +3,6 @@ package repair
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -154,7 +153,7 @@ func (tracker *auditTracker) removeArrivedBlocks(now time.Time) {
 func (tracker *auditTracker) requestRepair(ctx context.Context, now time.Time) {
 	isPostponed := func(mark placement.Mark) bool { return tracker.isPostponed[mark] }
 	requested := slices.DeleteFunc(slices.Clone(tracker.audit.Missing), isPostponed)
-	holders, latestEpoch, err := tracker.sendRequests(ctx, tracker.planRequests(requested, math.MaxInt))
+	holders, latestEpoch, err := tracker.sendRequests(ctx, tracker.planRequests(requested))
 	if len(requested) > 0 {
 		tracker.options.Logger.Info("requested referenced blocks that this node lacks",
 			"count", len(requested), "found_count", len(holders), "error", err)
@@ -203,10 +202,7 @@ func (tracker *auditTracker) sendRequests(
 	return holders, latestEpoch, err
 }
 
-// planRequests addresses the first maxHolderCount holders of each mark.
-func (repairer *Repairer) planRequests(
-	missing []placement.Mark, maxHolderCount int,
-) map[*placement.Node]*storagepb.RequestRepairRequest {
+func (repairer *Repairer) planRequests(missing []placement.Mark) map[*placement.Node]*storagepb.RequestRepairRequest {
 	groupMarks := make(map[placement.Group][]uint64)
 	for _, mark := range missing {
 		groupMarks[mark.Group()] = append(groupMarks[mark.Group()], uint64(mark))
@@ -214,8 +210,7 @@ func (repairer *Repairer) planRequests(
 	clusterMap := repairer.getMap()
 	requests := make(map[*placement.Node]*storagepb.RequestRepairRequest)
 	for group, marks := range groupMarks {
-		holders := clusterMap.GetHolders(group)
-		for _, holder := range holders[:min(len(holders), maxHolderCount)] {
+		for _, holder := range clusterMap.GetHolders(group) {
 			if !holder.Down && !repairer.isSelf(holder) {
 				request := cmp.Or(requests[holder], new(storagepb.RequestRepairRequest))
 				request.Groups, request.Marks = append(request.Groups, uint32(group)), append(request.Marks, marks...)

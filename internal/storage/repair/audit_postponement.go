@@ -9,9 +9,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 )
 
-// Nearly all handoffs have their copies on the first handoffHolderCount candidates.
-const handoffHolderCount = 2 * placement.CopyCount
-
 // postponement keeps a busy owner from requesting the handoffs that its audits find.
 //
 // Under load every audit finds some, and to confirm their copies each owner would call hundreds of nodes, all at the
@@ -30,7 +27,8 @@ type postponement struct {
 // updatePostponedBlocks must precede the requests of a new audit, and the publication of its status.
 func (tracker *auditTracker) updatePostponedBlocks(ctx context.Context, isNew bool, now time.Time) {
 	clusterMap := tracker.getMap()
-	mayPostpone := now.Sub(tracker.lastProgress) < maxHandoffDelay && tracker.mayPostponeHandoffs(clusterMap)
+	mayPostpone := !tracker.audit.IsRequested && now.Sub(tracker.lastProgress) < maxHandoffDelay &&
+		tracker.mayPostponeHandoffs(clusterMap)
 	if len(tracker.isPostponed) > 0 {
 		if tracker.lastPostponement = now; !mayPostpone {
 			tracker.isPostponed, tracker.lastRequest = nil, time.Time{}
@@ -55,14 +53,14 @@ func (tracker *auditTracker) updatePostponedBlocks(ctx context.Context, isNew bo
 
 func (tracker *auditTracker) mayPresumeHandoffs(clusterMap *placement.Map, now time.Time) bool {
 	previous := tracker.auditStatus.Load()
-	return !tracker.audit.IsRequested && tracker.audit.Version != 0 && now.Before(tracker.confirmationTime) &&
+	return tracker.audit.Version != 0 && now.Before(tracker.confirmationTime) &&
 		tracker.confirmedVersion >= max(clusterMap.RepairVersion(), 1) &&
 		previous.RequestedCount == previous.HandoffCount
 }
 
 // postponeConfirmedHandoffs asks the holders for their copies, without a request for repair.
 func (tracker *auditTracker) postponeConfirmedHandoffs(ctx context.Context) {
-	requests := tracker.planRequests(tracker.audit.Missing, handoffHolderCount)
+	requests := tracker.planRequests(tracker.audit.Missing)
 	for _, request := range requests {
 		request.Groups = nil
 	}

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
 )
 
 // A handoff moves a block that this node took in place of an owner. It has three copies already, and puts skip
@@ -21,7 +21,12 @@ const (
 	maxHandoffDelay = 5 * time.Minute
 	// sharedDomainHandoffDelay replaces maxHandoffDelay if two copies may be in one failure domain.
 	sharedDomainHandoffDelay = time.Minute
-	handoffCheckInterval     = time.Second
+	// A pause of the load starts the handoffs after at most maxHandoffPause. A pass cannot yield when the load
+	// resumes, so they start in up to handoffBatchCount batches, one per handoffCheckInterval.
+	maxHandoffPause      = 15 * time.Second
+	handoffBatchCount    = 10
+	minHandoffBatchSize  = 8
+	handoffCheckInterval = time.Second
 	// maxSlowNodeWait bounds the wait of one page of moves for a slow node.
 	maxSlowNodeWait = 20 * time.Second
 )
@@ -33,6 +38,8 @@ type handoffQueue struct {
 
 	mu        sync.Mutex
 	deadlines map[placement.Group]time.Time
+	// batchSize does not fall until the queue is empty.
+	batchSize int
 }
 
 func (queue *handoffQueue) addGroup(group placement.Group, maxDelay time.Duration) {
@@ -51,18 +58,23 @@ func (queue *handoffQueue) hasGroup(group placement.Group) bool {
 	return isQueued
 }
 
-// takeGroups removes and returns the groups whose deadline is not after dueTime.
-func (queue *handoffQueue) takeGroups(dueTime time.Time) (groups []placement.Group, remainingCount int) {
+// takeGroups removes and returns the groups whose deadline has passed, and a batch of those that isReady accepts.
+// isReady may be nil.
+func (queue *handoffQueue) takeGroups(isReady func(placement.Group) bool) (groups []placement.Group, isEmpty bool) {
 	queue.mu.Lock()
 	defer queue.mu.Unlock()
-	maps.DeleteFunc(queue.deadlines, func(group placement.Group, deadline time.Time) bool {
-		if deadline.After(dueTime) {
-			return false
+	queue.batchSize = max(queue.batchSize, len(queue.deadlines)/handoffBatchCount, minHandoffBatchSize)
+	now := time.Now()
+	for group, deadline := range queue.deadlines {
+		if !deadline.After(now) || isReady != nil && len(groups) < queue.batchSize && isReady(group) {
+			groups = append(groups, group)
+			delete(queue.deadlines, group)
 		}
-		groups = append(groups, group)
-		return true
-	})
-	return groups, len(queue.deadlines)
+	}
+	if len(queue.deadlines) == 0 {
+		queue.batchSize = 0
+	}
+	return groups, len(queue.deadlines) == 0
 }
 
 // ObserveWrite must follow each put and stamp. It schedules the handoff of a
@@ -75,14 +87,14 @@ func (repairer *Repairer) ObserveWrite(group placement.Group) {
 	candidates, maxDelay := clusterMap.GetCandidates(group), sharedDomainHandoffDelay
 	if rank := slices.IndexFunc(candidates, repairer.isSelf); rank < 0 {
 		// Readers find this copy only through an older map, so the next pass must cover it (B3).
-		repairer.addDirty([]placement.Group{group})
+		repairer.addDirty([]placement.Group{group}, oneCopyRound)
 	} else if !slices.ContainsFunc(candidates[:rank], candidates[rank].SharesDomain) {
 		maxDelay = maxHandoffDelay
 	}
 	repairer.handoffs.addGroup(group, maxDelay)
 }
 
-// scheduleHandoffs makes each queued group dirty at its deadline, or as soon as the node is idle.
+// scheduleHandoffs makes each queued group dirty at its deadline, or earlier while the node has no load.
 func (repairer *Repairer) scheduleHandoffs(ctx context.Context) {
 	for {
 		select {
@@ -90,24 +102,31 @@ func (repairer *Repairer) scheduleHandoffs(ctx context.Context) {
 			return
 		case <-repairer.handoffs.added:
 		}
-		for remainingCount := 1; remainingCount > 0 && ctx.Err() == nil; {
-			repairer.options.Throttle.WaitUntilIdle(ctx, handoffCheckInterval)
-			dueTime := time.Now()
-			if !repairer.options.Throttle.IsBusy() {
-				dueTime = dueTime.Add(maxHandoffDelay)
+		for isEmpty := false; !isEmpty && ctxtime.Sleep(ctx, handoffCheckInterval); {
+			var isReady func(placement.Group) bool
+			if !repairer.options.Throttle.IsLoaded(maxHandoffPause) {
+				isReady = repairer.hasOnlyFastOwners
 			}
 			var groups []placement.Group
-			if groups, remainingCount = repairer.handoffs.takeGroups(dueTime); len(groups) > 0 {
-				repairer.MarkDirty(groups...)
+			if groups, isEmpty = repairer.handoffs.takeGroups(isReady); len(groups) > 0 {
+				repairer.addDirty(groups, rebalancingRound)
+				watch.Notify(repairer.dirtySignal)
 			}
 		}
 	}
 }
 
-// mayPostponeHandoffs reports whether the node is busy, and nothing waits for every block to be on its owners:
+func (repairer *Repairer) hasOnlyFastOwners(group placement.Group) bool {
+	return !slices.ContainsFunc(repairer.getMap().GetOwners(group), func(owner *placement.Node) bool {
+		return repairer.options.SlowNodes.Contains(owner.ID)
+	})
+}
+
+// mayPostponeHandoffs reports whether the node has load, and nothing waits for every block to be on its owners:
 // neither the end of a drain, nor the evacuation of a node that is out, nor the fallback copies of an outage.
 func (repairer *Repairer) mayPostponeHandoffs(clusterMap *placement.Map) bool {
-	return repairer.options.Throttle.IsBusy() &&
+	// The longer pause lets the holders finish their batches.
+	return repairer.options.Throttle.IsLoaded(throttle.MaxLoadPause) &&
 		!slices.ContainsFunc(clusterMap.Record().StorageNodes, func(node *controlpb.StorageNode) bool {
 			return node.State == controlpb.NodeState_NODE_STATE_DRAINING ||
 				!node.IsRemoved() && (node.IsOutDeferred || node.Out && !node.IsEvacuated)

@@ -28,7 +28,7 @@ func (repairer *Repairer) markBusy(duration time.Duration) {
 func TestHandoffWaitsUntilItsDeadlineOrAnIdleNode(t *testing.T) {
 	holder := newTestCluster(t, 4).getCandidates(target)[3]
 	for busyDuration, expectedDelays := range map[time.Duration][2]time.Duration{
-		10 * time.Second: {9 * time.Second, 11 * time.Second},
+		10 * time.Second: {14 * time.Second, 16 * time.Second},
 		time.Hour:        {maxHandoffDelay/2 - time.Second, maxHandoffDelay + time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -44,6 +44,30 @@ func TestHandoffWaitsUntilItsDeadlineOrAnIdleNode(t *testing.T) {
 			require.Equal(t, []placement.Group{targetGroup}, slices.Collect(maps.Keys(repairer.takeDirty())))
 		})
 	}
+}
+
+func TestHandoffsStartInBatchesAndStopWhenTheLoadResumes(t *testing.T) {
+	holder := newTestCluster(t, 4).nodes[0]
+	synctest.Test(t, func(t *testing.T) {
+		repairer := New(holder.options)
+		repairer.markBusy(0)
+		for group := range placement.Group(200) {
+			repairer.handoffs.addGroup(group, maxHandoffDelay)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go repairer.scheduleHandoffs(ctx)
+		time.Sleep(5 * handoffCheckInterval / 2)
+		repairer.options.Throttle.MarkBusy(20 * time.Second)
+		time.Sleep(29 * time.Second)
+		require.Len(t, repairer.takeDirty(), 40)
+
+		repairer.options.SlowNodes.Update(placement.NewNodeBitmap(2, 3))
+		time.Sleep(4 * time.Second)
+		require.Empty(t, repairer.takeDirty(), "every group has a slow owner")
+		time.Sleep(10 * time.Second)
+		require.Len(t, repairer.takeDirty(), 160)
+	})
 }
 
 func TestBusyHolderPostponesAHandoffUntilACandidateRestarts(t *testing.T) {

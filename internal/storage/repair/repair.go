@@ -173,27 +173,26 @@ func (repairer *Repairer) GetStatus() Status {
 
 // MarkDirty schedules a comparison of groups with their owners. It does not block.
 func (repairer *Repairer) MarkDirty(groups ...placement.Group) {
-	repairer.addDirty(groups)
+	repairer.addDirty(groups, oneCopyRound)
 	watch.Notify(repairer.dirtySignal)
 }
 
-func (repairer *Repairer) addDirty(groups []placement.Group) {
+// addDirty makes the next pass compare groups from the round first, unless they are due earlier.
+func (repairer *Repairer) addDirty(groups []placement.Group, first round) {
 	repairer.dirtyMu.Lock()
 	defer repairer.dirtyMu.Unlock()
 	for _, group := range groups {
-		repairer.dirty[group] = oneCopyRound
+		repairer.dirty[group] = min(cmp.Or(repairer.dirty[group], first), first)
 	}
 }
 
 // resumeDirty returns to dirty what a pass left. A group that has become dirty
-// again meanwhile starts over.
+// again meanwhile keeps the earlier round.
 func (repairer *Repairer) resumeDirty(unfinished map[placement.Group]round) {
 	repairer.dirtyMu.Lock()
 	defer repairer.dirtyMu.Unlock()
 	for group, next := range unfinished {
-		if _, isDirty := repairer.dirty[group]; !isDirty {
-			repairer.dirty[group] = next
-		}
+		repairer.dirty[group] = min(cmp.Or(repairer.dirty[group], next), next)
 	}
 }
 
@@ -277,7 +276,7 @@ func (repairer *Repairer) planGroups(clusterMap *placement.Map) error {
 		}
 		return (repairer.isOwner(clusterMap, group) || mayPostpone && repairer.handoffs.hasGroup(group)) &&
 			slices.EqualFunc(previous.GetCandidates(group), clusterMap.GetCandidates(group), isSameProcess)
-	}))
+	}), oneCopyRound)
 	repairer.plannedMap = clusterMap
 	return nil
 }

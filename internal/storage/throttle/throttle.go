@@ -9,12 +9,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
-	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 )
 
 const (
 	// idleDelay is how long after a client's last call the node counts as busy.
 	idleDelay = time.Second
+	// MaxLoadPause is the pause that ends any period of load.
+	MaxLoadPause = 45 * time.Second
 	// minCostBytes is charged for a smaller transfer, which still costs a seek.
 	minCostBytes = 16 << 10
 	burstBytes   = 2 * block.MaxSize
@@ -25,8 +26,9 @@ const (
 type Throttle struct {
 	limiter   *rate.Limiter
 	startTime time.Time
-	// busyUntil is a time.Duration since startTime.
-	busyUntil atomic.Int64
+	// busyUntil and loadStart are each a time.Duration since startTime. loadStart is the beginning of the last
+	// period of load, which includes the pauses that IsLoaded tolerates.
+	busyUntil, loadStart atomic.Int64
 }
 
 // New returns a throttle that admits bytesPerSecond while the node is busy.
@@ -42,7 +44,11 @@ func (throttle *Throttle) RecordClientCall() { throttle.MarkBusy(idleDelay) }
 
 // MarkBusy makes the node count as busy for at least duration.
 func (throttle *Throttle) MarkBusy(duration time.Duration) {
-	until := int64(time.Since(throttle.startTime) + duration)
+	now := time.Since(throttle.startTime)
+	if !throttle.isLoadedAt(now, MaxLoadPause) {
+		throttle.loadStart.Store(int64(now))
+	}
+	until := int64(now + duration)
 	for previous := throttle.busyUntil.Load(); previous < until; previous = throttle.busyUntil.Load() {
 		throttle.busyUntil.CompareAndSwap(previous, until)
 	}
@@ -53,21 +59,21 @@ func (throttle *Throttle) IsBusy() bool {
 	return int64(time.Since(throttle.startTime)) < throttle.busyUntil.Load()
 }
 
+// IsLoaded reports whether the node is busy, or its load may only be pausing: the pause is shorter than maxPause and
+// than half of the load before it. maxPause is at most MaxLoadPause.
+func (throttle *Throttle) IsLoaded(maxPause time.Duration) bool {
+	return throttle.isLoadedAt(time.Since(throttle.startTime), maxPause)
+}
+
+func (throttle *Throttle) isLoadedAt(now, maxPause time.Duration) bool {
+	busyUntil := time.Duration(throttle.busyUntil.Load())
+	return now < busyUntil+min((busyUntil-time.Duration(throttle.loadStart.Load()))/2, maxPause)
+}
+
 // Wait blocks until a background transfer of byteCount bytes may proceed.
 func (throttle *Throttle) Wait(ctx context.Context, byteCount int) error {
 	if !throttle.IsBusy() {
 		return ctx.Err()
 	}
 	return throttle.limiter.WaitN(ctx, min(max(byteCount, minCostBytes), burstBytes))
-}
-
-// WaitUntilIdle blocks while the node is busy, until maxDelay has passed or ctx ends.
-func (throttle *Throttle) WaitUntilIdle(ctx context.Context, maxDelay time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, maxDelay)
-	defer cancel()
-	for throttle.IsBusy() {
-		if !ctxtime.Sleep(ctx, time.Duration(throttle.busyUntil.Load())-time.Since(throttle.startTime)) {
-			return
-		}
-	}
 }
