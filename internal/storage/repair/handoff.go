@@ -85,13 +85,20 @@ func (repairer *Repairer) ObserveWrite(group placement.Group) {
 		return
 	}
 	candidates, maxDelay := clusterMap.GetCandidates(group), sharedDomainHandoffDelay
-	if rank := slices.IndexFunc(candidates, repairer.isSelf); rank < 0 {
+	if !slices.ContainsFunc(candidates, repairer.isSelf) {
 		// Readers find this copy only through an older map, so the next pass must cover it (B3).
 		repairer.addDirty([]placement.Group{group}, oneCopyRound)
-	} else if !slices.ContainsFunc(candidates[:rank], candidates[rank].SharesDomain) {
+	} else if repairer.isFirstOfItsDomain(candidates) {
 		maxDelay = maxHandoffDelay
 	}
 	repairer.handoffs.addGroup(group, maxDelay)
+}
+
+// isFirstOfItsDomain reports whether this node is among candidates, and no earlier one shares its failure domain.
+// Otherwise a writer may have put two copies into that domain, because it could not reach a third.
+func (repairer *Repairer) isFirstOfItsDomain(candidates []*placement.Node) bool {
+	rank := slices.IndexFunc(candidates, repairer.isSelf)
+	return rank >= 0 && !slices.ContainsFunc(candidates[:rank], candidates[rank].SharesDomain)
 }
 
 // scheduleHandoffs makes each queued group dirty at its deadline, or earlier while the node has no load.

@@ -92,6 +92,26 @@ func TestBusyHolderPostponesAHandoffUntilACandidateRestarts(t *testing.T) {
 	cluster.requireCopies(target, 1, candidates[:3]...)
 }
 
+func TestBusyHolderRestoresTheSpreadWhenANodeReturns(t *testing.T) {
+	cluster := newTestCluster(t, 4)
+	candidates, record := cluster.getCandidates(target), cluster.record.CloneVT()
+	holder := candidates[3]
+	for _, node := range []*testNode{candidates[1], holder} {
+		changed := record.StorageNodes[node.options.NodeID-1]
+		changed.FailureDomain, changed.Weights[0].FailureDomain = "rack", "rack"
+	}
+	cluster.setMap(record, cluster.nodes...)
+	require.True(t, holder.runOnePass())
+	putCopies(target, 1, candidates[1:]...)
+	holder.markBusy(time.Hour)
+	holder.ObserveWrite(targetGroup)
+	record = record.CloneVT()
+	record.Version, record.RepairVersion = 2, 2
+	cluster.setMap(record, cluster.nodes...)
+	require.True(t, holder.runOnePass())
+	cluster.requireCopies(target, 1, candidates[:3]...)
+}
+
 func TestBusyOwnerRequestsOnlyBlocksThatLackCopies(t *testing.T) {
 	tracker, holders := newHandoffCluster(t)
 	tracker.markBusy(time.Hour)

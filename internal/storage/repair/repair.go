@@ -274,8 +274,10 @@ func (repairer *Repairer) planGroups(clusterMap *placement.Map) error {
 		if repairer.options.Store.MayHaveFragments() {
 			return repairer.ownsUnchangedStripe(previous, clusterMap, group)
 		}
-		return (repairer.isOwner(clusterMap, group) || mayPostpone && repairer.handoffs.hasGroup(group)) &&
-			slices.EqualFunc(previous.GetCandidates(group), clusterMap.GetCandidates(group), isSameProcess)
+		candidates := clusterMap.GetCandidates(group)
+		isPostponed := mayPostpone && repairer.handoffs.hasGroup(group) && repairer.isFirstOfItsDomain(candidates)
+		return (isPostponed || repairer.isOwner(clusterMap, group)) &&
+			slices.EqualFunc(previous.GetCandidates(group), candidates, isSameProcess)
 	}), oneCopyRound)
 	repairer.plannedMap = clusterMap
 	return nil
