@@ -32,6 +32,8 @@ type LeaderLoad struct {
 	groups map[int]*groupLoad
 	// overloadTimes has the start of each node's present overload.
 	overloadTimes map[uint32]time.Duration
+	// relievedUntil has, for each node that was overloaded and slow, when it may get leaderships again.
+	relievedUntil map[uint32]time.Duration
 	diagnosis     nodehealth.LinkDiagnosis
 }
 
@@ -47,7 +49,7 @@ type groupLoad struct {
 // RecordReports updates the rates from reports, which is indexed by group id.
 func (l *LeaderLoad) RecordReports(reports []*controlpb.GroupReport, now time.Duration) {
 	if l.now = now; l.groups == nil {
-		l.groups = make(map[int]*groupLoad)
+		l.groups, l.relievedUntil = make(map[int]*groupLoad), make(map[uint32]time.Duration)
 	}
 	for id, report := range reports {
 		if l.groups[id] == nil {
@@ -73,7 +75,7 @@ func (l *LeaderLoad) RecordDiagnosis(diagnosis nodehealth.LinkDiagnosis) { l.dia
 
 // canTakeLeadership reports whether a group should move to the node with the given id.
 func (p *groupPlanner) canTakeLeadership(id uint32) bool {
-	return p.canLead(id) && !slices.Contains(p.load.diagnosis.SlowIDs, id)
+	return p.canLead(id) && !slices.Contains(p.load.diagnosis.SlowIDs, id) && p.load.now >= p.load.relievedUntil[id]
 }
 
 func (l *LeaderLoad) getRate(group int) float64 {
@@ -147,7 +149,7 @@ func (p *groupPlanner) offloadNode(source uint32, current nodehealth.Snapshot) (
 }
 
 // isolateHottestShard moves the other shards off a node whose load makes it slow, so that their calls leave its queues.
-// Each goes to its least loaded replica, unless that would get nearly the load of source.
+// Each goes to its least loaded replica, unless that would be overloaded and get nearly the load of source.
 func (p *groupPlanner) isolateHottestShard(
 	source uint32, current nodehealth.Snapshot, moveShard func(group int, members []uint32),
 ) {
@@ -158,7 +160,9 @@ func (p *groupPlanner) isolateHottestShard(
 		}
 	}
 	slices.SortStableFunc(groups, func(a, b int) int { return cmp.Compare(p.load.getRate(b), p.load.getRate(a)) })
-	maxTargetRate := maxRemainingLoad * p.nodeRates[source]
+	// Without its shards the node is fast and leads few groups, which would otherwise attract others at once.
+	p.load.relievedUntil[source] = p.load.now + minLeaderResidence
+	maxTargetRate := max(maxRemainingLoad*p.nodeRates[source], p.overloadRate)
 	for _, group := range groups[min(1, len(groups)):] {
 		members := p.layout.Groups[group].NodeIds
 		targets := slices.DeleteFunc(slices.Clone(members), func(id uint32) bool {

@@ -15,7 +15,7 @@ import (
 // runUnderLoad plans 12 nodes for five minutes. getRate gets the index of a shard among those
 // that node 2 leads at first, or -1. It returns the leader moves and the highest load at the end.
 func runUnderLoad(
-	getRate func(index int) uint64, impairedID uint32, diagnosis nodehealth.LinkDiagnosis,
+	getRate func(index int) uint64, impairedID uint32, beforePlan func(*LeaderLoad, *controlpb.MetadataLayout),
 ) (moveCount int, peakRate uint64) {
 	layout := newLayout(12, 0)
 	current := nodehealth.Snapshot{ClusterMap: &controlpb.ClusterMap{Version: 1, Metadata: layout}}
@@ -47,8 +47,8 @@ func runUnderLoad(
 		}
 		peakRate = slices.Max(slices.Collect(maps.Values(nodeRates)))
 		load.RecordReports(current.Groups, now)
-		if now >= 4*time.Second {
-			load.RecordDiagnosis(diagnosis)
+		if now >= 4*time.Second && beforePlan != nil {
+			beforePlan(&load, current.ClusterMap.Metadata)
 		}
 		editor := NewEditor(current.ClusterMap)
 		editor.RebalanceGroups(current, &load)
@@ -82,7 +82,7 @@ func TestLoadMovesFewLeaders(t *testing.T) {
 					return test.hotRate
 				}
 				return test.coldRate
-			}, test.impairedID, nodehealth.LinkDiagnosis{})
+			}, test.impairedID, nil)
 			require.Equal(t, test.expectedMoveCount, moveCount)
 			require.Equal(t, test.expectedPeakRate, peakRate)
 		})
@@ -97,11 +97,30 @@ func TestOverloadedNodeKeepsOnlyItsHottestShard(t *testing.T) {
 		return 500
 	}
 	diagnosis := nodehealth.LinkDiagnosis{SlowIDs: []uint32{2}, OverloadedIDs: []uint32{2}}
-	moveCount, peakRate := runUnderLoad(getRate, 0, diagnosis)
+	recordDiagnosis := func(load *LeaderLoad, _ *controlpb.MetadataLayout) { load.RecordDiagnosis(diagnosis) }
+	moveCount, peakRate := runUnderLoad(getRate, 0, recordDiagnosis)
 	require.EqualValues(t, 20000, peakRate)
 	require.LessOrEqual(t, moveCount, 4, "three shards leave, and one more move evens the counts of the other nodes")
 
 	diagnosis.SlowIDs = []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
-	moveCount, _ = runUnderLoad(getRate, 0, diagnosis)
+	moveCount, _ = runUnderLoad(getRate, 0, recordDiagnosis)
 	require.Zero(t, moveCount, "no shard moves to a slow node")
+}
+
+func TestRelievedNodeGetsNoShardForAMinute(t *testing.T) {
+	var leaderCount int
+	runUnderLoad(func(int) uint64 { return 500 }, 0, func(load *LeaderLoad, layout *controlpb.MetadataLayout) {
+		leaderCount = 0
+		for _, group := range layout.Groups[1:] {
+			if group.NodeIds[0] == 2 {
+				leaderCount++
+			}
+		}
+		if load.now < 5*time.Second {
+			load.RecordDiagnosis(nodehealth.LinkDiagnosis{SlowIDs: []uint32{2}, OverloadedIDs: []uint32{2}})
+		} else if load.RecordDiagnosis(nodehealth.LinkDiagnosis{}); load.now < minLeaderResidence {
+			require.Equal(t, 1, leaderCount, "at %s", load.now)
+		}
+	})
+	require.GreaterOrEqual(t, leaderCount, 3)
 }
