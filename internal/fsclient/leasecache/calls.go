@@ -165,8 +165,9 @@ func (c *Cache) applyUpdateLocked(callStart CallStart, update *namespacepb.Lease
 		addedCount += len(grant.Names)
 	}
 	c.trimLocked(addedCount)
-	shard.short.extend(callStart.sentAt, time.Duration(update.DurationNs))
-	shard.long.extend(callStart.sentAt, time.Duration(max(update.DurationNs, update.LongDurationNs)))
+	shard.short.extend(callStart.sentAt, time.Duration(update.DurationNs), 0)
+	longDuration := time.Duration(max(update.DurationNs, update.LongDurationNs))
+	shard.long.extend(callStart.sentAt, longDuration, longExtensionWindow)
 	shard.stableCtimeNs = update.StableCtimeNs
 	shard.isExtensionRequested.Store(false)
 	c.requestRevalidationLocked(shard)

@@ -15,6 +15,8 @@ const (
 	// clockRateMarginDivisor shortens each lease by 1/32, which covers a leader
 	// whose clock runs 3% faster than the client's.
 	clockRateMarginDivisor = 32
+	// longExtensionWindow leaves time for a batch to fail, and for the direct calls after it.
+	longExtensionWindow = batchTimeout + 500*time.Millisecond
 	// growthGrantLifetime equals the period in which shards learn of each other's usage.
 	growthGrantLifetime = time.Second
 	// maxRememberedKeys bounds a recentKeys.
@@ -64,9 +66,11 @@ type leaseTerm struct {
 	extensionTime, earlyExtensionTime time.Duration
 }
 
-func (t *leaseTerm) extend(sentAt, duration time.Duration) {
+// extend sets extensionTime to the last fifth of duration or, up to a third, to the last minWindow.
+func (t *leaseTerm) extend(sentAt, duration, minWindow time.Duration) {
 	if expiry := sentAt + duration - duration/clockRateMarginDivisor; duration > 0 && expiry > t.expiry {
-		*t = leaseTerm{expiry: expiry, extensionTime: expiry - duration/5, earlyExtensionTime: sentAt + duration/4}
+		window := max(duration/5, min(minWindow, duration/3))
+		*t = leaseTerm{expiry: expiry, extensionTime: expiry - window, earlyExtensionTime: sentAt + duration/4}
 	}
 }
 

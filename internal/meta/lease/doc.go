@@ -35,8 +35,9 @@ const DefaultDuration = time.Second
 // long. A mutation must outlast that and an election within leaderclient.DefaultTimeout.
 const MaxDuration = 6 * time.Second
 
-// LongDurationFactor is the duration of a long lease over that of a short one.
-const LongDurationFactor = 7
+// LongDurationFactor is the duration of a long lease over that of a short one. It bounds the delay of a change
+// to a popular key after a failure, and a lower value costs more extensions (journal/handover.md).
+const LongDurationFactor = 4
 
 // HolderID identifies a client. It is random, and the same on all shards.
 type HolderID uint64

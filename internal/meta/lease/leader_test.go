@@ -228,3 +228,11 @@ func TestN5DelayedMutationWaitsForItsOwnClientsNewerLease(t *testing.T) {
 		require.Equal(t, expected, f.cluster.ReadMonotonicClock()-start)
 	}
 }
+
+// After a silent failure, the election takes up to another second.
+func TestChangeOfAPopularFileWaitsAtMostFourSecondsForAFailedLeader(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	commit := &namespacepb.Commit{Inode: f.startLongLeases()}
+	f.startTerm()
+	require.Equal(t, 4*time.Second, f.measureMutation(commit))
+}

@@ -167,7 +167,7 @@ func (t *table) watchLastRecall(recalls []recall) (_ []recall, signal <-chan str
 
 // finish ends the revocation. isInDoubt means that the command may still be applied. That
 // happens only at the end of a term, so every request that can still get a grant was sent
-// before this call, and its lease expires within the long duration.
+// before this call, and its lease expires within the longest duration.
 func (r *revocation) finish(isInDoubt bool) {
 	t := r.table
 	t.mu.Lock()
@@ -180,7 +180,7 @@ func (r *revocation) finish(isInDoubt bool) {
 			record.entryRevocations = slices.Delete(record.entryRevocations, index, index+1)
 		}
 		if isInDoubt {
-			record.inDoubtUntil = now + LongDurationFactor*t.duration
+			record.inDoubtUntil = now + max(LongDurationFactor, maxOverloadFactor)*t.duration
 		}
 		t.retireLocked(record, now)
 	}

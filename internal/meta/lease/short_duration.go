@@ -16,8 +16,8 @@ import (
 const (
 	// latenciesPerLease is the least duration of a lease in units of the median latency. A path crosses several shards.
 	latenciesPerLease = 4
-	// maxOverloadFactor keeps a short lease below a long one.
-	maxOverloadFactor = LongDurationFactor - 1
+	// maxOverloadFactor exceeds LongDurationFactor. A long lease then lasts as long as a short one.
+	maxOverloadFactor = 6
 )
 
 // updateShortLeases sets the duration of short leases for a transfer, for overload, or to the configured one.
