@@ -45,8 +45,8 @@ type CopyResult struct {
 // It reads only their indexes. A put leaves an existing stripe to the sweep, so a fragment counts only if its stamp
 // covers every Put and Stamp of this client.
 //
-// It replaces the copies that are lost, or whose nodes are late, as restoration.go describes. Its only error has the
-// kind Unavailable, and means that such a transfer has timed out.
+// It replaces the copies that are lost, or whose nodes are late, as restoration.go describes. An error means that
+// such a transfer has timed out, and has the kind Unavailable or NoSpace.
 func (c *Client) ConfirmCopies(ctx context.Context, request CopyRequest) (CopyResult, error) {
 	check := c.newCopyCheck(request.Blocks, cmp.Or(c.maxWriteEpoch.Load(), math.MaxUint64))
 	check.restorer = &restorer{check: check, request: request}

@@ -41,6 +41,8 @@ type restorer struct {
 type restorationResult struct {
 	checked *checkedBlock
 	err     error
+	// hasTimedOut is set if the caller's Stamp would only wait for the same nodes again.
+	hasTimedOut bool
 }
 
 func getRestorationCost(checked *checkedBlock) int {
@@ -94,7 +96,11 @@ func (r *restorer) startRestorations(ctx context.Context) {
 		holders, spares := slices.Clone(checked.holders), slices.Clone(checked.spares)
 		go func() {
 			defer cancel()
-			r.results <- restorationResult{checked, r.restoreBlock(blockCtx, checked.Range, holders, spares)}
+			deadline := time.Now().Add(r.check.client.options.Timeout)
+			err := r.restoreBlock(blockCtx, checked.Range, holders, spares)
+			hasTimedOut := fserr.Is(err, fserr.Unavailable) ||
+				fserr.Is(err, fserr.NoSpace) && time.Now().After(deadline)
+			r.results <- restorationResult{checked, err, hasTimedOut && blockCtx.Err() == nil}
 		}()
 	}
 }
@@ -110,7 +116,7 @@ func (r *restorer) recordResult(ctx context.Context, result restorationResult) b
 				r.check.client.machines.recordOvertaken(query.node) // Later puts then avoid its machine.
 			}
 		}
-	} else if !result.checked.isSafe && fserr.Is(result.err, fserr.Unavailable) && ctx.Err() == nil {
+	} else if !result.checked.isSafe && result.hasTimedOut {
 		r.err = result.err
 		return false
 	}

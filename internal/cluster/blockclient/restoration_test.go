@@ -125,9 +125,9 @@ func TestCheckMakesNoCopyOfACodedBlock(t *testing.T) {
 	require.Zero(t, countCopies(whole.Hash, cluster.nodes...))
 }
 
-// Two copies in one domain count once, so the restoration needs both other domains.
-func TestB1RestorationUsesThreeFailureDomains(t *testing.T) {
-	cluster := newFakeCluster(t, 6, longTimeout)
+// startThreeDomains returns a cluster with two nodes per failure domain. Those of the first have the returned block.
+func startThreeDomains(t *testing.T, timeout time.Duration) (*fakeCluster, block.Range) {
+	cluster := newFakeCluster(t, 6, timeout)
 	record := placementtest.AddNodes(cluster.record)
 	for index, node := range record.StorageNodes {
 		node.FailureDomain = string(rune('a' + index/2))
@@ -138,6 +138,22 @@ func TestB1RestorationUsesThreeFailureDomains(t *testing.T) {
 	for _, node := range cluster.nodes[:2] {
 		node.update(func() { node.blocks[whole.Hash] = data })
 	}
+	return cluster, whole
+}
+
+// The caller's Stamp would wait for the full domain twice more.
+func TestCheckReportsARestorationThatHasTimedOut(t *testing.T) {
+	cluster, whole := startThreeDomains(t, time.Second)
+	for _, node := range cluster.nodes[4:] {
+		node.setFault(failWith(fserr.NoSpace))
+	}
+	_, err := cluster.client.ConfirmCopies(t.Context(), CopyRequest{Blocks: []block.Range{whole}})
+	require.Error(t, err)
+}
+
+// Two copies in one domain count once, so the restoration needs both other domains.
+func TestB1RestorationUsesThreeFailureDomains(t *testing.T) {
+	cluster, whole := startThreeDomains(t, longTimeout)
 	require.True(t, cluster.confirmCopies(whole))
 	for nodes := range slices.Chunk(cluster.nodes, 2) {
 		require.Positive(t, countCopies(whole.Hash, nodes...))
