@@ -99,3 +99,18 @@ func TestReadAfterAnExpiryRevalidatesAStableInodeOnce(t *testing.T) {
 	readAfterExpiry(2)
 	require.Equal(t, 1, f.extensionCount, "the leader has refused the revalidation")
 }
+
+func TestLongLeaseThatIsNotRenewedCausesFewExtensions(t *testing.T) {
+	f := newFixture()
+	f.FinishCall(f.BeginCall(testGroup), makeLongUpdate(&namespacepb.LeaseGrant{
+		Key: leasepb.MakeStateKey(testFile).Encode(), State: new(namespacepb.InodeState), IsLong: true,
+	}))
+	f.applyGrants() // The leader has suspended its long leases.
+	for ; f.now < 7*time.Second; f.now += 5 * time.Millisecond {
+		previousCount := f.extensionCount
+		if require.NotNil(t, f.GetState(testFile).Value); f.extensionCount > previousCount {
+			f.applyGrants()
+		}
+	}
+	require.LessOrEqual(t, f.extensionCount, 2)
+}

@@ -68,9 +68,12 @@ type leaseTerm struct {
 
 // extend sets extensionTime to the last fifth of duration or, up to a third, to the last minWindow.
 func (t *leaseTerm) extend(sentAt, duration, minWindow time.Duration) {
+	window := max(duration/5, min(minWindow, duration/3))
 	if expiry := sentAt + duration - duration/clockRateMarginDivisor; duration > 0 && expiry > t.expiry {
-		window := max(duration/5, min(minWindow, duration/3))
 		*t = leaseTerm{expiry: expiry, extensionTime: expiry - window, earlyExtensionTime: sentAt + duration/4}
+	} else if duration > 0 {
+		// The leader has shortened its leases. Until they would outlast this term, a further extension gains nothing.
+		t.extensionTime = max(t.extensionTime, t.expiry-window)
 	}
 }
 
