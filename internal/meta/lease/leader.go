@@ -71,7 +71,7 @@ func NewLeader(options Options) *Leader {
 		popular: popularKeys{expiries: make(map[uint32]time.Duration)},
 	}}
 	l.stable.period = cmp.Or(options.LongLeases.StablePeriod, DefaultStablePeriod)
-	l.stable.popularCount = options.PopularRequestCount
+	l.popularInodes = popularInodes{options.PopularRequestCount, make(map[ids.Inode]popularInode)}
 	// A freeze starts another leader in the same term.
 	l.lastRegistration = options.Machine.GetShardRecord().GetFreezeCount() << registrationBits
 	if l.isFormatSupported() {

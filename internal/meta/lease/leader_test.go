@@ -130,8 +130,8 @@ func TestContendedKeysAreNotLeasedUntilTheyStayUnchanged(t *testing.T) {
 func (f *fixture) startLongLeases() uint64 {
 	file := f.client.CreateFile(root, "stable")
 	f.cluster.AdvanceClock(2 * lease.DefaultStablePeriod)
-	// The first maintenance pass starts long leases, and the second logs the hash of the file.
-	for _, isLong := range []bool{false, false, true} {
+	// The first maintenance pass starts long leases, and logs the hash of the popular file.
+	for _, isLong := range []bool{false, true, true} {
 		for holder := range uint64(lease.ManyHolders) {
 			require.Equal(f, isLong, f.leaseName(holder+1, "stable")[leasepb.MakeStateKey(ids.Inode(file))].IsLong)
 		}

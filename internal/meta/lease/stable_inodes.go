@@ -12,11 +12,6 @@ import (
 
 // Nearly all inodes are stable, and few have a long lease. So that a new leader delays only the changes of
 // those, a stable inode gets short leases until the hash of its stable key is logged.
-// An inode joins that filter after the stable period. A popular one joins it much earlier, because each job on each
-// client would otherwise make a call to each shard of a new software tree.
-
-// popularPeriodDivisor is the stable period over the time for which a popular inode must be unchanged.
-const popularPeriodDivisor = 12
 
 // maxStableKeyHashes bounds the logged filter to 64 KiB. With more, every stable inode may have a long lease.
 const maxStableKeyHashes = 1 << 14
@@ -29,11 +24,8 @@ type stableInodes struct {
 	recorded map[ids.Inode]bool
 	// refused has the inodes that grantable has excluded since the last filter was built.
 	refused map[ids.Inode]bool
-	// period is LongLeaseOptions.StablePeriod, and popularCount is Options.PopularRequestCount.
-	period       time.Duration
-	popularCount int
-	// popularCtimeNs is the latest ctime of the popular inodes among refused, or 0.
-	popularCtimeNs int64
+	// period is LongLeaseOptions.StablePeriod.
+	period time.Duration
 }
 
 func matchesStableKey(filter *shardpb.KeyFilter, inode ids.Inode) bool {
@@ -51,25 +43,18 @@ func (t *table) requestStableKeyLocked(inode ids.Inode, ctimeNs int64) bool {
 	return isGrantable
 }
 
-// recordShortGrantLocked must follow the grant of a short lease on the key of record. An inode is popular if
-// popularCount clients have leased its state or contents since their last change.
-func (t *table) recordShortGrantLocked(record *keyRecord, ctimeNs int64) {
-	s, kind := &t.stable, record.key.Kind
-	isPopular := record.isBroadcast || len(record.holders) >= s.popularCount
-	if isPopular && (kind == leasepb.KindState || kind == leasepb.KindContents) && t.stableCtimeNs != 0 &&
-		len(s.refused) <= maxStableKeyHashes && ctimeNs <= t.runtime.Now()-int64(s.period/popularPeriodDivisor) {
-		s.refused[record.key.Inode], s.popularCtimeNs = true, max(s.popularCtimeNs, ctimeNs)
-	}
-}
-
 // buildStableFilter returns the filter to log next, and stableCtimeNs raised to cover its popular inodes. From now on,
 // the table grants no stable key outside the filter.
 func (t *table) buildStableFilter(stableCtimeNs int64) (_ *shardpb.KeyFilter, raisedCtimeNs int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s, popularCtimeNs := &t.stable, t.stable.popularCtimeNs
+	s := &t.stable
 	defer clear(s.refused)
-	if s.popularCtimeNs = 0; len(s.recorded)+len(s.refused) > maxStableKeyHashes {
+	popular, popularCtimeNs := t.listPopularInodesLocked(s.period / popularPeriodDivisor)
+	for _, inode := range popular {
+		s.refused[inode] = true
+	}
+	if len(s.recorded)+len(s.refused) > maxStableKeyHashes {
 		return nil, stableCtimeNs
 	}
 	if popularCtimeNs != 0 {

@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,8 +20,13 @@ func (f *fixture) isStateLeaseLong(inode uint64) bool {
 }
 
 // createNestedFile returns a file that no lookup in the root directory leases.
+// Its directory is too large for a prefetch.
 func (f *fixture) createNestedFile() uint64 {
-	return f.client.CreateFile(f.client.MakeDirectory(root, "directory", 0), "file")
+	directory := f.client.MakeDirectory(root, "directory", 0)
+	for index := range namespacepb.SmallContentsEntries {
+		f.client.CreateFile(directory, strconv.Itoa(index))
+	}
+	return f.client.CreateFile(directory, "file")
 }
 
 func TestNewLeaderDoesNotWaitForAStableInodeWithoutALongLease(t *testing.T) {
@@ -111,4 +117,22 @@ func TestN5PopularNewFileGetsALongLease(t *testing.T) {
 	f.startTerm()
 	require.Equal(t, lease.DefaultDuration, f.measureMutation(&namespacepb.Commit{Inode: unpopular}))
 	require.Equal(t, longDuration-lease.DefaultDuration, f.measureMutation(&namespacepb.Commit{Inode: popular}))
+}
+
+func TestPopularInodeStaysInTheFilterUntilItsHoldersRevalidateIt(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	file := f.createNestedFile()
+	for holder := range uint64(lease.ManyHolders) {
+		f.GrantState(&namespacepb.LeaseRequest{Holder: holder + 1}, ids.Inode(file), func(int) {})
+	}
+	for range 10 {
+		f.cluster.AdvanceClock(lease.DefaultDuration)
+		require.NoError(t, f.RunMaintenance(t.Context()))
+	}
+	update, err := f.Extend(&leasepb.ExtendRequest{
+		Lease:       &namespacepb.LeaseRequest{Holder: 1},
+		StaleInodes: []uint64{file}, AttributeHashes: []uint64{leasepb.HashAttributes(f.cluster.GetAttributes(file))},
+	})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{file}, update.RevalidatedInodes)
 }

@@ -50,6 +50,7 @@ type table struct {
 	// medianRecallLatency is an estimate over all holders, or 0 before the first recall.
 	medianRecallLatency time.Duration
 	popular             popularKeys
+	popularInodes       popularInodes
 	subtrees            map[ids.Inode]*subtree
 	// unreportedReadsEnd is the monotonic time until which clients may read files without leases or reports, or 0.
 	unreportedReadsEnd atomic.Int64
@@ -216,7 +217,7 @@ func (t *table) grantLocked(
 		t.addLeaseLocked(leasepb.MakeStableKey(key.Inode), lease)
 		return true, true
 	}
-	t.recordShortGrantLocked(t.addLeaseLocked(key, lease), ctimeNs)
+	t.popularInodes.recordShortGrant(t.addLeaseLocked(key, lease), ctimeNs)
 	return true, t.allowsLongPathLeaseLocked(key)
 }
 
