@@ -21,7 +21,7 @@ const (
 	sideDialDelay = 200 * time.Millisecond
 	// That is not so if the pool has more than maxRoutesPerBusyConnection routes for each connection with a large
 	// transfer. The dial would then only add a handshake to the load of a slow node.
-	maxRoutesPerBusyConnection = 32
+	maxRoutesPerBusyConnection = 8
 )
 
 // linkCheckState belongs to a connection. The pool's mutex guards it.
