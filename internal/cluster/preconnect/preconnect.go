@@ -17,6 +17,7 @@ import (
 const (
 	// A mount dials one node at a time, and then pauses for minDialPause or for pauseFactor times
 	// the dial's duration. So the mounts of a restarted cluster slow down when the nodes do.
+	// For storage nodes, the longer pause applies to each host separately: see dialSchedule.
 	minDialPause = 10 * time.Millisecond
 	maxDialPause = 2 * time.Second
 	pauseFactor  = 2
@@ -37,20 +38,28 @@ type Pool interface {
 
 // MaintainConnections dials the nodes that are up, in random order, until ctx ends.
 func MaintainConnections(ctx context.Context, pool Pool, listNodes func() []*placement.Node) {
+	var schedule dialSchedule
+	var roundTime time.Time
 	for intervals := backoff.New(minRoundInterval, maxRoundInterval); ctx.Err() == nil; {
-		interval := intervals.Next()
-		nodes := listNodes()
-		for _, index := range rand.Perm(len(nodes)) {
-			if nodes[index].Down || ctx.Err() != nil {
-				continue
-			}
-			start := time.Now()
-			// A failure is left to the next round, or to the call that needs the node.
-			if hasDialed, _ := pool.ConnectBulk(ctx, nodes[index].Address); hasDialed {
-				pauseAfterDial(ctx, start)
-			}
+		if !time.Now().Before(roundTime) {
+			interval := intervals.Next()
+			roundTime = time.Now().Add(interval/2 + rand.N(interval))
+			schedule.beginRound(listNodes())
 		}
-		ctxtime.Sleep(ctx, interval/2+rand.N(interval))
+		next := schedule.findNextHost()
+		if next == nil || next.resumeTime.After(roundTime) {
+			ctxtime.Sleep(ctx, time.Until(roundTime))
+			continue
+		}
+		if delay := time.Until(next.resumeTime); delay > 0 && !ctxtime.Sleep(ctx, delay) {
+			return
+		}
+		start := time.Now()
+		// A failure is left to the next round, or to the call that needs the node.
+		if hasDialed, _ := pool.ConnectBulk(ctx, next.takeAddress()); hasDialed {
+			schedule.pauseHost(next, computePause(start))
+			ctxtime.Sleep(ctx, minDialPause)
+		}
 	}
 }
 
@@ -77,6 +86,9 @@ func ConnectMetadataNodes(
 	}
 }
 
-func pauseAfterDial(ctx context.Context, start time.Time) {
-	ctxtime.Sleep(ctx, min(max(pauseFactor*time.Since(start), minDialPause), maxDialPause))
+func pauseAfterDial(ctx context.Context, start time.Time) { ctxtime.Sleep(ctx, computePause(start)) }
+
+// computePause returns the pause after a dial that began at start and has just ended.
+func computePause(start time.Time) time.Duration {
+	return min(max(pauseFactor*time.Since(start), minDialPause), maxDialPause)
 }
