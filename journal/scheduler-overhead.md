@@ -95,3 +95,29 @@ Three alternating runs on a 32-core AMD EPYC virtual machine, with `cluster up -
 The rates do not differ beyond their ranges. The monitor's slack still saved 5% of a lightly loaded mount's CPU, and 0.3 ms
 per isolated request. That did not justify code that identifies a runtime thread by its age and resets the threads that
 inherit from it. The run with many nodes of [scale.md](scale.md), where it saved 12%, was not repeated.
+
+## Twenty lightly loaded mounts on four cores
+
+With one job at a time and a round trip of 2 ms, `perf` had 16% of the mounts' samples in `sysmon`, which Go's own profiles do not show. A reader that waits for a request keeps its processor
+for up to 10 ms, and `sysmon` sleeps deeply only while all processors are idle. A job that waits for the network every few milliseconds therefore keeps it polling.
+
+| Change | Its own gain |
+| --- | --- |
+| A waiting reader releases its processor, through the runtime's `entersyscallblock` | Mounts with and without it in the same wave, on an overloaded machine: 95 against 120 ms and 102 against 125 ms per job, and 2,500 against 3,200 and 2,700 against 3,800 context switches |
+| It keeps the processor above 4,000 requests a second, and after a successful poll | Without this, `ls -l` and warm imports of a single caller took up to a tenth longer |
+| Periodic tasks wake together, and share one reading of the memory limit | An idle mount, with the first change and against the start of 0.6.1: 4.9, 4.3 and 4.8 ms a second instead of 6.7, 6.3 and 6.7, and 107 to 125 switches instead of 167 to 188. Most of these mounts were full observers |
+
+All three together, on a quiet machine, in three alternating runs of 300 jobs with a round trip of 6 ms. CPU time includes the set-up.
+
+| | Before | After | Also: no polling after a miss on a busy machine |
+| --- | --- | --- | --- |
+| The mounts' CPU time per job, ms | 146, 122, 134 | 116, 121, 127 | 107, 116, 119 |
+| Context switches per job | 4,037, 3,852, 3,926 | 3,052, 3,080, 3,062 | 2,949, 2,978, 2,999 |
+| Median job, ms | 889, 815, 831 | 819, 823, 852 | 811, 819, 836 |
+| A single caller's `ls -l`, ms | 271, 311, 292 | 283, 292, 278 | |
+| Its warm import, ms | 346, 373, 484 | 391, 420, 394 | |
+
+The gain goes by time, not by work. With jobs of 0.55 s that saturated the cores, the first and third change gained nothing: 142, 113 and 115 ms before, and 113, 112 and 116 after.
+
+The last column was not kept: on two cores a computing caller and its poller already count as a busy machine, so that caller would lose its polls. One or two processors instead of four
+gave 88 and 97 ms against 111 in one wave, but a stream needs them all. Only metadata nodes use `processors.AdaptCount`, so it costs mounts and storage nodes nothing.
