@@ -81,9 +81,13 @@ func (r *replica) recordAcknowledgement(message *raftpb.Message) {
 	r.node.appendLatencies[id], *sent = latency, dropFirst(*sent, count)
 }
 
+func (node *Node) getUsualAppendLatency(replicaID uint64) time.Duration {
+	return node.appendLatencies[getNodeOf(replicaID)].atTick
+}
+
 // estimateAppendLatency returns the usual latency of a replica, or more while an acknowledgement is overdue.
 func (node *Node) estimateAppendLatency(replicaID uint64, sent sentAppends, now time.Duration) time.Duration {
-	latency := node.appendLatencies[getNodeOf(replicaID)].atTick
+	latency := node.getUsualAppendLatency(replicaID)
 	if len(sent) > 0 && now-sent[0].sendTime > latency*3/2+overdueMargin {
 		return overduePenalty + now - sent[0].sendTime
 	}

@@ -79,3 +79,24 @@ func TestLeadersAvoidSlowFollower(t *testing.T) {
 		r.Requiref(latency < 2*ringLinkDelay+r.nodes[0].syncDuration, "5%% of the commits took %s", latency)
 	})
 }
+
+func TestOverdueFollowerNeedsNoFurtherRoundTripAfterItsStall(t *testing.T) {
+	runRing(t, func(r *ring, replicaCount int) {
+		leader, stalled := r.nodes[0], r.nodes[1]
+		for _, slow := range r.nodes[1+replicaCount/2 : replicaCount] {
+			slow.syncDuration = tickInterval / 3
+		}
+		r.runLoad(10*tickInterval, batchInterval, batchSize)
+		r.Sleep(tickInterval)
+		for range 5 {
+			r.latencies, stalled.stallEndTime = nil, r.Now()+4*batchInterval
+			for range 4 {
+				leader.submitInput(func() { leader.core.Propose(0, 0, []byte{1}, ringWaiter{r, r.Now()}) })
+				r.Sleep(batchInterval)
+			}
+			r.Sleep(3 * ringLinkDelay)
+			r.Requiref(len(r.latencies) == 4, "%d of 4 proposals are committed", len(r.latencies))
+			r.Sleep(tickInterval)
+		}
+	})
+}
