@@ -43,7 +43,7 @@ The servers add 1 ms to their round trips. The leader already sends before it wr
 
 A client's confirmation needs as many messages as the leader's, unless reads share a round. So above 4,096 reads a second the leader tells its
 clients to leave it to the leader. Sending to a majority loses the hedge against one slow sync, and a failed follower then delays commits by up to 50 ms.
-It therefore starts only when the process uses a fifth of its processors.
+It therefore starts only when the process uses a fifth of its processors. [commit-packets.md](commit-packets.md) has the later way to choose that majority.
 
 ## Together
 
