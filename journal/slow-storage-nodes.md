@@ -45,6 +45,8 @@ twenty times as often as at full size, which favours the old version.
 
 All four nodes were avoided after 2 to 5 s. They returned after about 12 s, and were avoided again within 3 s. The postponed handoffs still cost their bytes later, unless the blocks are deleted first.
 
+**On one machine** the wave with 8 mounts ran at 566, 747 and 734 thousand jobs an hour before, and at 723, 764 and 808 after.
+
 **The probes alone**, in the same cluster without clients, on a machine with a load average of 120 to 240. Old and new ran at the same time, once for each row.
 
 | Into the four nodes of one domain | Before | After |
@@ -68,13 +70,16 @@ A busy node keeps them for 2.5 to 5 minutes, at random. A lower rate instead wou
 Between changes of the repair version it asks only every 2.5 to 5 minutes, because every known loss of a copy changes that version or is noticed by a holder.
 **The cost:** on a busy node, a loss that has neither effect is found up to 5 minutes later. `vulcan gc run` always checks.
 
-**At full size the first version moved more, not less.** No node was impaired and the slowest storage machine's echoes had a p90 of 0.2 s, with 60 to 120 nodes avoided. But repair fetched
+**At full size the first version moved more, not less.** No node was impaired and the slowest storage machine's echoes had a p90 of 0.2 s, with 48 to 120 nodes avoided; release 0.6.0 impaired 22 on the same machines. But repair fetched
 690 KiB per job. A pause of 5 s between the set-up and the wave counted as idle, and a GC cycle fell into it. All nodes started all handoffs at once, opened 200,000 connections
 and moved 25 GiB into the wave's first 12 s. Passes that waited for a slow owner then took the wave's new blocks along. An owner also asked only the first six candidates, and requested
 repair for the few blocks that lay further back, which moved their whole groups.
 
 So a pause must now last half as long as the load before it, up to 15 s for a holder and 45 s for an owner. Handoffs start in ten batches, skip the groups of a slow
-owner, and omit the two rounds for degraded blocks. An owner asks all holders. [wave-at-full-size.md](wave-at-full-size.md) has the later runs.
+owner, and omit the two rounds for degraded blocks. An owner asks all holders. Neither this nor the presumption was measured by itself, since both need hundreds of nodes.
+
+Two costs remain. A node that goes out needs a complete audit, so the owners then request all postponed handoffs beside its repair. And a new control leader starts without
+verdicts, and restarts the down timeout: across two elections, dead nodes were marked down after 41 s.
 
 ## The node's own cost
 
