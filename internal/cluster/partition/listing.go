@@ -27,23 +27,31 @@ type Listing struct {
 	cursors map[uint64]*namespacepb.ChangeCursor
 }
 
-// maxFullListings bounds how often one update lists partitions whose leaders do not know the changes.
+// maxFullListings bounds how often one update lists a partition whose leader does not know the changes. The bound is
+// for each partition, because during a fault the leaders of different ones change in succession.
 const maxFullListings = 3
 
 // UpdateListing returns a listing that has each name as it was at some instant during the call. It has each
 // rename entirely or not at all. It reads only the changes since previous, which may be the zero value, and gives
-// ErrChangesLost if they are unknown maxFullListings times.
+// ErrChangesLost if those of one partition are unknown maxFullListings times.
 func (r *Router) UpdateListing(
 	ctx context.Context, directory uint64, previous Listing, maxEntries int,
 ) (Listing, error) {
 	var previousRound []*namespacepb.ReadChangesResponse
-	for fullListingCount := 0; fullListingCount < maxFullListings; {
+	fullListingCounts := make(map[int]int)
+	for highestCount := 0; highestCount < maxFullListings; {
 		updated, round, err := r.readChangeRound(ctx, directory, previous, maxEntries)
 		switch {
 		case err != nil:
 			return Listing{}, err
 		case slices.ContainsFunc(round, (*namespacepb.ReadChangesResponse).GetNeedsListing):
-			fullListingCount, round = fullListingCount+1, nil
+			for index, response := range round {
+				if response.NeedsListing {
+					fullListingCounts[index]++
+					highestCount = max(highestCount, fullListingCounts[index])
+				}
+			}
+			round = nil
 		case previousRound != nil:
 			updated.Entries = mergeChanges(previous.readEntries, listRollbacks(previousRound, round))
 			if len(updated.Entries) > maxEntries {

@@ -41,6 +41,40 @@ func TestListingFailsIfItsChangesAreAlwaysLost(t *testing.T) {
 	require.ErrorIs(t, err, ErrChangesLost)
 }
 
+// shardsWithSuccessiveFailovers loses the change log of inode N in round N.
+type shardsWithSuccessiveFailovers struct {
+	shardsWithoutLogs
+	roundNumber  uint64
+	listedInodes []uint64
+}
+
+func (s *shardsWithSuccessiveFailovers) RunAll(count int, task func(index int)) {
+	s.roundNumber++
+	s.shardsWithoutLogs.RunAll(count, task)
+}
+
+func (s *shardsWithSuccessiveFailovers) ReadChanges(
+	_ context.Context, request *namespacepb.ReadChangesRequest,
+) (*namespacepb.ReadChangesResponse, error) {
+	return &namespacepb.ReadChangesResponse{NeedsListing: request.Directory == s.roundNumber}, nil
+}
+
+func (s *shardsWithSuccessiveFailovers) ReadDirectory(
+	_ context.Context, request *namespacepb.ReadDirectoryRequest,
+) (*namespacepb.ReadDirectoryResponse, error) {
+	s.listedInodes = append(s.listedInodes, request.Directory)
+	return &namespacepb.ReadDirectoryResponse{End: true}, nil
+}
+
+func TestListingSurvivesSuccessiveFailoversOfItsPartitions(t *testing.T) {
+	shards := new(shardsWithSuccessiveFailovers)
+	router := NewRouter(shards)
+	router.layouts.Store(uint64(1), &namespacepb.PartitionLayout{Directory: 1, Partitions: []uint64{2, 3, 4, 5}})
+	_, err := router.UpdateListing(t.Context(), 1, Listing{}, math.MaxInt)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{1, 2, 3, 4, 5}, shards.listedInodes)
+}
+
 func TestPackedListingsShareUnchangedPages(t *testing.T) {
 	entries := make([]*namespacepb.DirectoryEntry, 100_000)
 	for index := range entries {
