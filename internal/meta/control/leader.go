@@ -53,6 +53,8 @@ type leader struct {
 	nodes      *nodehealth.Tracker
 	clocks     clockTracker
 	inodeCount atomic.Int64
+	// liveSessionCount is from the last tick.
+	liveSessionCount atomic.Int64
 	// projects is nil until a shard has reported its usage.
 	projects atomic.Pointer[map[uint64]quota.ProjectUsage]
 	// storageFaults and avoidance are replaced at each tick.
@@ -208,7 +210,9 @@ func (l *leader) runTicks() {
 			continue
 		}
 		l.elapsed.Add(int64(tickInterval))
-		l.sessions.UpdateLateness(l.state.listLiveSessions(), l.getElapsed())
+		liveSessions := l.state.listLiveSessions()
+		l.liveSessionCount.Store(int64(len(liveSessions)))
+		l.sessions.UpdateLateness(liveSessions, l.getElapsed())
 		l.logFailure("expire sessions", l.expireSessions())
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/membership"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -96,6 +97,7 @@ func (l *leader) reconcileMap(editor *membership.Editor) error {
 	l.reconcileMetadataImpairments(editor)
 	l.load.RecordReports(current.Groups, l.getElapsed())
 	l.load.RecordDiagnosis(l.links.GetDiagnosis())
+	l.load.HasLongLeases = l.liveSessionCount.Load() >= lease.ManyHolders
 	l.busyShardIDs.Store(l.load.ListBusyShards())
 	if shards := editor.RebalanceGroups(current, &l.load); len(shards) > 0 {
 		l.logger.Info("moving leaders off overloaded metadata nodes", "shards", shards)

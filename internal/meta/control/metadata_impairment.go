@@ -55,6 +55,7 @@ func (s *Service) receiveLinkReport(
 // ProbeLinks probes the metadata nodes, and reports the results to them, until ctx ends.
 func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
 	var callMeter rateMeter
+	groupMeter := make(groupRequestMeter)
 	var starvationMeter processors.StarvationMeter
 	var timer sync.WaitGroup
 	timer.Go(func() { starvationMeter.RunTimer(ctx) })
@@ -68,6 +69,7 @@ func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
 			CutClients: cutClients[:min(len(cutClients), problem.MaxListedNames)],
 			NodeId:     uint32(host.GetNodeID()), DiskLatencyNanoseconds: int64(host.GetMinAppendLatency()),
 			CallsPerSecond: rate, StarvedPercent: starvationMeter.TakePercent(),
+			OtherGroupsPercent:    groupMeter.measureOtherGroupsPercent(countGroupRequests(host)),
 			QueueDelayNanoseconds: int64(estimateQueueDelay(admission.WaitingClientCount, rate)),
 		}
 	})
@@ -149,4 +151,25 @@ func (r *rateMeter) measureRate(count uint64, now time.Time) (rate int64) {
 	}
 	r.lastCount, r.lastTime = count, now
 	return rate
+}
+
+func countGroupRequests(host *multiraft.Host) map[ids.GroupID]uint64 {
+	counts := make(map[ids.GroupID]uint64)
+	for _, group := range host.ListGroups() {
+		counts[group.GetID()] = group.GetRequestCount()
+	}
+	return counts
+}
+
+// groupRequestMeter has the previous request count of each group.
+type groupRequestMeter map[ids.GroupID]uint64
+
+// measureOtherGroupsPercent returns the share of the requests since the previous call outside the hottest group.
+func (m groupRequestMeter) measureOtherGroupsPercent(counts map[ids.GroupID]uint64) uint32 {
+	var totalIncrease, highestIncrease uint64
+	for id, count := range counts {
+		increase := count - min(m[id], count)
+		totalIncrease, highestIncrease, m[id] = totalIncrease+increase, max(highestIncrease, increase), count
+	}
+	return uint32(100 * (totalIncrease - highestIncrease) / max(totalIncrease, 1))
 }

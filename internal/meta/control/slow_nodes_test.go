@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/control/nodehealth"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -36,7 +37,8 @@ func TestStarvedNodeIsImpairedWhateverItsLoad(t *testing.T) {
 			idle := newBurstScenario(70, 0, 2)
 			idle.isAffected = nil
 			require.Equal(t, []uint32{2}, f.runTicks(time.Minute, idle), "it is still starved")
-			require.Empty(t, f.runTicks(nodehealth.RecoveryDelay+time.Second, linkScenario{}))
+			require.NotEmpty(t, f.runTicks(nodehealth.MinSlownessRecoveryDelay-time.Second, linkScenario{}))
+			require.Empty(t, f.runTicks(2*time.Second, linkScenario{}))
 			require.Empty(t, f.formatProblems())
 		}
 	}
@@ -102,4 +104,24 @@ func TestProbesThatTimeOutInALoadedNodesQueueCountAsSlow(t *testing.T) {
 
 	scenario.editReport = newBurstScenario(60, hotCallRate, 2).editReport
 	require.Equal(t, []uint32{2}, f.runTicks(1500*time.Millisecond, scenario))
+}
+
+// The successor of failed nodes has many shards, none of them hot, and so its load would spread.
+func TestStarvedSuccessorWithManyShardsIsImpaired(t *testing.T) {
+	f := newLinkFixture(12)
+	require.Equal(t, []uint32{1}, f.runTicks(2*time.Second, newBurstScenario(50, typicalCallRate, 1)))
+	scenario := newBurstScenario(50, hotCallRate, 2)
+	editReport := scenario.editReport
+	scenario.editReport = func(report *controlpb.ReportLinksRequest) {
+		editReport(report)
+		report.OtherGroupsPercent = 80
+	}
+	require.Equal(t, []uint32{1, 2}, f.runTicks(2*time.Second, scenario))
+}
+
+func TestGroupRequestMeterExcludesTheHottestGroup(t *testing.T) {
+	meter := make(groupRequestMeter)
+	require.Zero(t, meter.measureOtherGroupsPercent(map[ids.GroupID]uint64{1: 5000, 2: 0, 3: 0}))
+	require.EqualValues(t, 40, meter.measureOtherGroupsPercent(map[ids.GroupID]uint64{1: 5010, 2: 60, 3: 30}))
+	require.Zero(t, meter.measureOtherGroupsPercent(map[ids.GroupID]uint64{1: 5010, 2: 0}), "replica 2 is new")
 }

@@ -236,8 +236,8 @@ func (r *replica) chooseSuccessor() uint64 {
 		return r.chooseHandoverTarget()
 	}
 	isMember := findMember(r.configuration, getNodeOf(r.id)) != nil
-	if isMember && (r.node.tickCount-r.leadership.startTick < minTermTicks ||
-		slices.Contains(r.node.options.StickyGroups, r.group.id)) {
+	isTermTooShort := r.node.tickCount-r.leadership.startTick < minTermTicks && !r.node.isReplicaSlow(r.id)
+	if isMember && (isTermTooShort || slices.Contains(r.node.options.StickyGroups, r.group.id)) {
 		return 0
 	}
 	for index, member := range r.configuration.Membership.Members {

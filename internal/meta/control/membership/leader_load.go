@@ -23,11 +23,17 @@ const (
 	// group that has moved stays for minLeaderResidence.
 	overloadDelay      = 3 * time.Second
 	minLeaderResidence = time.Minute
+	// A transfer suspends a shard's long leases, and the extensions of hundreds of clients then look like a new
+	// overload. So with long leases, a node that is not slow must be overloaded for longLeaseOverloadDelay.
+	longLeaseOverloadDelay = time.Minute
 )
 
 // LeaderLoad tracks the request rates of the shards, for one term of the control leader.
 // Only map edits access it. The zero value is an idle cluster.
 type LeaderLoad struct {
+	// HasLongLeases means that the cluster has enough clients for those.
+	HasLongLeases bool
+
 	now    time.Duration
 	groups map[int]*groupLoad
 	// overloadTimes has the start of each node's present overload.
@@ -124,7 +130,11 @@ func (p *groupPlanner) measureLoad(current nodehealth.Snapshot) {
 // offloadNode returns the shard, and its members, whose change of leader relieves an overloaded
 // node most. It returns nil members if none does enough, as when one shard is all of the load.
 func (p *groupPlanner) offloadNode(source uint32, current nodehealth.Snapshot) (bestGroup int, members []uint32) {
-	if startTime, isOverloaded := p.load.overloadTimes[source]; !isOverloaded || p.load.now-startTime < overloadDelay {
+	delay := overloadDelay
+	if p.load.HasLongLeases {
+		delay = longLeaseOverloadDelay
+	}
+	if startTime, isOverloaded := p.load.overloadTimes[source]; !isOverloaded || p.load.now-startTime < delay {
 		return 0, nil
 	}
 	bestPeakRate := maxRemainingLoad * p.nodeRates[source]
@@ -168,7 +178,7 @@ func (p *groupPlanner) isolateHottestShard(
 		targets := slices.DeleteFunc(slices.Clone(members), func(id uint32) bool {
 			return id == source || !p.canTakeLeadership(id) || p.nodeRates[id]+p.load.getRate(group) >= maxTargetRate
 		})
-		if len(targets) == 0 || p.load.isPinned(group) || !current.IsGroupSettled(group) {
+		if len(targets) == 0 || !current.IsGroupSettled(group) {
 			continue
 		}
 		target := slices.MinFunc(targets, func(a, b uint32) int { return cmp.Compare(p.nodeRates[a], p.nodeRates[b]) })

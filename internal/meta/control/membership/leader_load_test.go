@@ -47,7 +47,7 @@ func runUnderLoad(
 		}
 		peakRate = slices.Max(slices.Collect(maps.Values(nodeRates)))
 		load.RecordReports(current.Groups, now)
-		if now >= 4*time.Second && beforePlan != nil {
+		if now >= 3*time.Second && beforePlan != nil {
 			beforePlan(&load, current.ClusterMap.Metadata)
 		}
 		editor := NewEditor(current.ClusterMap)
@@ -123,4 +123,20 @@ func TestRelievedNodeGetsNoShardForAMinute(t *testing.T) {
 		}
 	})
 	require.GreaterOrEqual(t, leaderCount, 3)
+}
+
+func TestShardWithLongLeasesMovesOnlyAfterAMinuteOfOverload(t *testing.T) {
+	getRate := func(index int) uint64 {
+		if index >= 0 {
+			return 8000
+		}
+		return 500
+	}
+	initial := newLayout(12, 0)
+	moveCount, _ := runUnderLoad(getRate, 0, func(load *LeaderLoad, layout *controlpb.MetadataLayout) {
+		if load.HasLongLeases = true; load.now < time.Minute {
+			require.True(t, initial.EqualVT(layout), "a shard has moved at %s", load.now)
+		}
+	})
+	require.Positive(t, moveCount)
 }

@@ -190,7 +190,8 @@ func (m *LinkMonitor) diagnoseNodesLocked(analysis *linkAnalysis, faults []Metad
 			}
 		case index >= 0:
 			marked = append(marked, faults[index])
-		case m.now-history.unhealthyAt < RecoveryDelay<<history.recurrenceCount:
+		case m.now-history.unhealthyAt < RecoveryDelay<<history.recurrenceCount,
+			m.now-history.unhealthyAt < MinSlownessRecoveryDelay && isImpairedForSlowness(node):
 			recovering = append(recovering, MetadataFault{NodeID: node.Id, Reason: node.Impairment})
 			diagnosis.RecoveringIDs = append(diagnosis.RecoveringIDs, node.Id)
 		}

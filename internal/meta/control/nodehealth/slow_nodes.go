@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 // A node that runs in bursts, or whose calls queue, passes some probes at full speed. This file therefore compares
 // the mean latency of each metadata node with that of the median node, so equally slow nodes have no fault.
 //
-// If its machine is the cause, a slow node is impaired. If its load is, the hottest shard would make the next leader
-// slow too. Such a node is overloaded: that shard stays, and the planner moves the others.
+// If its machine is the cause, a slow node is impaired. If one hot shard is, that would make the next leader slow too.
+// Such a node is overloaded: the shard stays, and the planner moves the others.
 const (
 	// A node is slow if its median latency exceeds slowNodeMargin plus slowNodeFactor times the upper quartile of
 	// the median node. Congestion that delays half of all links raises that quartile.
@@ -21,9 +22,9 @@ const (
 	slowNodeMargin = 15 * time.Millisecond
 	// A node is starved if it cannot run for minStarvedPercent more of the time than the median node.
 	minStarvedPercent = 25
-	// A node is loaded above busyRateFactor times the median call rate plus loadedRateMargin, and for BusyRetention
+	// A shard is hot above busyRateFactor times the median node's call rate plus hotRateMargin, and for BusyRetention
 	// afterwards. Unlike a busy node it needs no MinBusyRate, because a few large scans can saturate a node too.
-	loadedRateMargin = 20
+	hotRateMargin = 20
 
 	// One pause makes a node look starved for up to 1 s, and slow for up to 3 s. Each delay exceeds that.
 	starvationConfirmationDelay = 1250 * time.Millisecond
@@ -37,6 +38,9 @@ const (
 	settlingDelay     = 5 * time.Second
 	leaderReturnDelay = 30 * time.Second
 
+	// MinSlownessRecoveryDelay exceeds RecoveryDelay, because steal time returns with the load.
+	MinSlownessRecoveryDelay = time.Minute
+
 	// slowNodeReasonPrefix identifies this kind of impairment in the map.
 	slowNodeReasonPrefix = "it answers in "
 )
@@ -45,7 +49,7 @@ const (
 type slownessHistory struct {
 	// These are the times for which the node has been slow, and both slow and starved, less the deductions for gaps.
 	slowDuration, starvedDuration time.Duration
-	loadedUntil                   time.Duration
+	hotShardUntil                 time.Duration
 	// Until loadMovedUntil, the cause of the node's slowness may have moved to other nodes with its leaderships.
 	loadMovedUntil time.Duration
 }
@@ -102,10 +106,11 @@ func (m *LinkMonitor) findSlowNodesLocked(a *linkAnalysis) (result slowNodes) {
 		isStarved := latency > 0 && starvedPercent >= typicalStarvedPercent+minStarvedPercent
 		h.slowDuration = advanceConfirmation(h.slowDuration, isSlow, slownessConfirmationDelay)
 		h.starvedDuration = advanceConfirmation(h.starvedDuration, isSlow && isStarved, starvationConfirmationDelay)
-		if report.GetCallsPerSecond() > busyRateFactor*typicalRate+loadedRateMargin {
-			h.loadedUntil = m.now + BusyRetention
+		hottestRate := report.GetCallsPerSecond() * (100 - int64(report.GetOtherGroupsPercent())) / 100
+		if hottestRate > busyRateFactor*typicalRate+hotRateMargin {
+			h.hotShardUntil = m.now + BusyRetention
 		}
-		isImpaired := strings.HasPrefix(node.Impairment, slowNodeReasonPrefix)
+		isImpaired := isImpairedForSlowness(node)
 		// Without its leaderships a starved node may answer in time, but it would not with them.
 		hasFault := isImpaired && (isSlow || isStarved) ||
 			isSlow && h.isMachineSlow(m.now, m.mayHaveReceivedLoadLocked(node.Id))
@@ -136,14 +141,14 @@ func (m *LinkMonitor) mayHaveReceivedLoadLocked(id uint32) bool {
 	return false
 }
 
-// isMachineSlow reports whether the load does not explain why the node is slow. If the node may have received
+// isMachineSlow reports whether no hot shard explains why the node is slow. If the node may have received
 // the load that made another one slow, that takes both kinds of evidence.
 func (h *slownessHistory) isMachineSlow(now time.Duration, mayHaveReceivedLoad bool) bool {
-	isStarved, isLoaded := h.starvedDuration >= starvationConfirmationDelay, now < h.loadedUntil
+	isStarved, hasHotShard := h.starvedDuration >= starvationConfirmationDelay, now < h.hotShardUntil
 	if mayHaveReceivedLoad {
-		return isStarved && !isLoaded
+		return isStarved && !hasHotShard
 	}
-	return isStarved || !isLoaded && h.slowDuration >= slownessConfirmationDelay
+	return isStarved || !hasHotShard && h.slowDuration >= slownessConfirmationDelay
 }
 
 // advanceConfirmation returns duration after one more tick, between 0 and delay.
@@ -152,6 +157,10 @@ func advanceConfirmation(duration time.Duration, isPresent bool, delay time.Dura
 		return min(duration+TickInterval, delay)
 	}
 	return max(duration-TickInterval/slownessGapDivisor, 0)
+}
+
+func isImpairedForSlowness(node *controlpb.MetadataNode) bool {
+	return strings.HasPrefix(node.Impairment, slowNodeReasonPrefix)
 }
 
 func newSlowNodeFault(id uint32, latency, typicalLatency time.Duration, starvedPercent int64) MetadataFault {

@@ -247,8 +247,10 @@ type ReportLinksRequest struct {
 	StarvedPercent uint32 `protobuf:"varint,20,opt,name=starved_percent,json=starvedPercent,proto3" json:"starved_percent,omitempty"`
 	// How long a client with one call waits for its admission.
 	QueueDelayNanoseconds int64 `protobuf:"varint,21,opt,name=queue_delay_nanoseconds,json=queueDelayNanoseconds,proto3" json:"queue_delay_nanoseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The share of the node's requests that went to groups other than its hottest.
+	OtherGroupsPercent uint32 `protobuf:"varint,22,opt,name=other_groups_percent,json=otherGroupsPercent,proto3" json:"other_groups_percent,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReportLinksRequest) Reset() {
@@ -344,6 +346,13 @@ func (x *ReportLinksRequest) GetQueueDelayNanoseconds() int64 {
 	return 0
 }
 
+func (x *ReportLinksRequest) GetOtherGroupsPercent() uint32 {
+	if x != nil {
+		return x.OtherGroupsPercent
+	}
+	return 0
+}
+
 type ReportLinksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client should keep probing all metadata nodes.
@@ -408,7 +417,7 @@ const file_controlpb_links_proto_rawDesc = "" +
 	"has_failed\x18\x02 \x01(\bR\thasFailed\x126\n" +
 	"\x17min_latency_nanoseconds\x18\x03 \x01(\x03R\x15minLatencyNanoseconds\x128\n" +
 	"\x18mean_latency_nanoseconds\x18\x04 \x01(\x03R\x16meanLatencyNanoseconds\x129\n" +
-	"\bsegments\x18\x05 \x01(\v2\x1d.vulcan.control.SegmentCountsR\bsegments\"\x9a\x03\n" +
+	"\bsegments\x18\x05 \x01(\v2\x1d.vulcan.control.SegmentCountsR\bsegments\"\xcc\x03\n" +
 	"\x12ReportLinksRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +
 	"\thost_name\x18\x02 \x01(\tR\bhostName\x120\n" +
@@ -419,7 +428,8 @@ const file_controlpb_links_proto_rawDesc = "" +
 	"cutClients\x12(\n" +
 	"\x10calls_per_second\x18\a \x01(\x03R\x0ecallsPerSecond\x12'\n" +
 	"\x0fstarved_percent\x18\x14 \x01(\rR\x0estarvedPercent\x126\n" +
-	"\x17queue_delay_nanoseconds\x18\x15 \x01(\x03R\x15queueDelayNanoseconds\"?\n" +
+	"\x17queue_delay_nanoseconds\x18\x15 \x01(\x03R\x15queueDelayNanoseconds\x120\n" +
+	"\x14other_groups_percent\x18\x16 \x01(\rR\x12otherGroupsPercent\"?\n" +
 	"\x13ReportLinksResponse\x12(\n" +
 	"\x10is_full_observer\x18\x01 \x01(\bR\x0eisFullObserverB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 

@@ -101,6 +101,7 @@ func (m *ReportLinksRequest) CloneVT() *ReportLinksRequest {
 	r.CallsPerSecond = m.CallsPerSecond
 	r.StarvedPercent = m.StarvedPercent
 	r.QueueDelayNanoseconds = m.QueueDelayNanoseconds
+	r.OtherGroupsPercent = m.OtherGroupsPercent
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*LinkReport, len(rhs))
 		for k, v := range rhs {
@@ -288,6 +289,9 @@ func (this *ReportLinksRequest) EqualVT(that *ReportLinksRequest) bool {
 		return false
 	}
 	if this.QueueDelayNanoseconds != that.QueueDelayNanoseconds {
+		return false
+	}
+	if this.OtherGroupsPercent != that.OtherGroupsPercent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -526,6 +530,13 @@ func (m *ReportLinksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OtherGroupsPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherGroupsPercent))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.QueueDelayNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayNanoseconds))
 		i--
@@ -754,6 +765,9 @@ func (m *ReportLinksRequest) SizeVT() (n int) {
 	}
 	if m.QueueDelayNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayNanoseconds))
+	}
+	if m.OtherGroupsPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OtherGroupsPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1421,6 +1435,25 @@ func (m *ReportLinksRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueueDelayNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherGroupsPercent", wireType)
+			}
+			m.OtherGroupsPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherGroupsPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

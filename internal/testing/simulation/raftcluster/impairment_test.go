@@ -87,3 +87,17 @@ func TestSlowNodeDoesNotSucceedAnImpairedLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowLeaderYieldsBeforeTheMinimumTerm(t *testing.T) {
+	runScript(t, func(s *script) {
+		preferred := s.FindLeader(0).Node
+		preferred.host.setImpairedNodesAfter(0, preferred.id)
+		s.requireLeaderReplaced(preferred)
+		preferred.host.setImpairedNodesAfter(0)
+		successor := s.FindLeader(0).Node
+		h := successor.host
+		h.process.After(0, func() { h.submitInput(func() { h.core.SetSlowNodes([]ids.NodeID{successor.id}) }) })
+		s.Sleep(5 * time.Second)
+		s.Requiref(s.FindLeader(0).Node == preferred, "node %d still leads", successor.id)
+	})
+}
