@@ -127,10 +127,15 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		WaitsForOutage: options.isOutageAwaited,
 		Registerer:     options.Registerer,
 	})
-	client.AccessTimes = accesstime.NewTracker(accesstime.Options{
+	accessOptions := accesstime.Options{
 		ReadClock: client.Clock.Now, Report: client.reportAccesses, CloseTimeout: options.Timeout,
-		Logger: options.Logger, GetShard: getShard, Relay: client.Meta.RelayAccesses,
-	})
+		Logger: options.Logger, GetShard: getShard,
+	}
+	// To check a scope, a relay would read the project of each inode from another node.
+	if options.Endpoint.Identity.Scope.AllowsAllProjects() {
+		accessOptions.Relay = client.Meta.RelayAccesses
+	}
+	client.AccessTimes = accesstime.NewTracker(accessOptions)
 	if err := client.openDataPath(options); err != nil {
 		client.Meta.Close()
 		return nil, errors.Join(err, session.Close())
