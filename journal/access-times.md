@@ -36,3 +36,5 @@ keep a month-old atime. The leader now puts the new time into the holder's queue
 `bench wave --jobs 200` ran alternately on two default and two `noatime` mounts of one cluster, on three cores of a machine with a load of about 50.
 The defaults reached 78, 105, 64 and 84 thousand jobs per hour, and `noatime` 86, 78, 80 and 82 thousand. The means differ by 1%, but that noise could
 hide 10%. Both kinds queue their reads, so this compares only the reports.
+
+With 120 shards the reports were two calls and log entries per job, so they now go [through a relay](reads-at-full-size.md#changes).
