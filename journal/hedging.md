@@ -13,7 +13,7 @@ discard work that was about to finish.
 
 - Late means three times the typical latency plus 15 ms. That is a running median (see "Late against what"),
   since a mean rises with a slow node's samples.
-- Early hedges draw on a token bucket of about 5 MB/s.
+- Early hedges draw on a token bucket of about 5 MB/s. [Late binding](#late-binding) has the rules for thousands of clients.
 - Two consecutive late attempts move a node to the end of the list, for 0.1 to 5 s. Overlapping attempts count once,
   because one fsync delays them all.
 
@@ -127,3 +127,58 @@ Not changed:
 - **Gets.** Only owners can help, and all three are asked promptly. Probes of the other candidates of a hot block would bring back the handshake overload.
 - **TCP's backoff**, which can double the time for which a client's own link is down. `TCP_RTO_MAX_MS` has a minimum of 1 s, so it would
   hardly shorten a stall below 3 s, and it would retransmit everything on a link with a round trip of 2 s ([slow-links.md](slow-links.md)).
+
+## Late binding
+
+**Problem.** At full size a storage machine that lost CPU time collapsed: it received 60 to 100 MiB/s, stored 1 to 7, and answered echoes after seconds
+([wave-at-full-size.md](wave-at-full-size.md)). Each mount meets a node about once in 35 s, so two consecutive failures, which the circuit breaker needs, hardly ever occur.
+
+**Model.** One process runs 180 clients and 20 machines of 2 nodes with the real RPC layer. All packets cross a TUN device, which gives each machine one FIFO: 0.4 ms per packet,
+22 ns per byte, and random pauses for 5% of the time. Clients make the wave's 9 puts and 13 gets per job, and meet a machine every 2.5 s. With two machines at 30% of
+that speed the old code collapses as at full size. The nodes have no disks, and neither repair nor the control leader's verdicts take part.
+
+**Design.**
+
+- A put of 64 KiB or more pings its owners on the bulk connection, and sends its payloads to the first three that answer. A handshake counts as a ping.
+  The ping is a call of a method that does not exist, so every release answers it. A busy client sends none, because its machines have just answered.
+- A node that a hedge has overtaken gets a ping, which outlives the call. While that is late, and for 16 times the excess, all nodes of its machine rank last, get no probes,
+  and have their late attempts hedged without a budget. Lateness alone is no evidence: a starved client finds every machine late, but its answers keep their order.
+- A hedge that wins in time is refunded, so the tenth of the calls limits only those that fail.
+
+| Two slow machines, three runs of 25 s | Their median queue, ms | MB/s received; stored by each | TCP timeouts per s | Put: mean, ms | Puts above 410 ms, % | Get: mean, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 3,280; 3,685; 3,416 | 1.3 to 1.4; 0.1 to 0.3 | 381 to 409 | 83; 74; 71 | 5.1; 4.4; 4.1 | 27; 25; 24 |
+| **All three rules** | 51; 57; 60 | 1.5 to 2.0; 0.9 to 1.2 | 19 to 35 | 43; 45; 46 | 0.3; 0.5; 0.4 | 17; 16; 17 |
+| Without pings before payloads | 156; 104; 135 | 2.1 to 2.6; 0.7 to 1.1 | 29 to 48 | 56; 40; 48 | 1.0; 0.4; 0.6 | 21; 16; 18 |
+| Without the ranking of machines | 2,593; 2,587; 2,218 | 0.5 to 0.9; 0.2 to 0.3 | 296 to 332 | 51; 53; 50 | 0.4; 0.6; 0.5 | 19; 19; 18 |
+| Without refunds | 75; 83; 79 | 1.4 to 1.9; 1.2 to 1.5 | 24 to 34 | 55; 59; 49 | 1.6; 1.8; 1.1 | 21; 23; 20 |
+| Also pings before gets of 256 KiB or more | 39; 58; 53 | 1.5 to 1.8; 1.0 to 1.2 | 16 to 28 | 50; 44; 52 | 0.5; 0.4; 0.8 | 19; 17; 19 |
+| No slow machine: before | | | 0 | 33; 41; 36 | 0.2; 0.4; 0.1 | 14; 17; 15 |
+| No slow machine: after | | | 0 | 32; 36; 39 | 0.1; 0.2; 0.3 | 13; 15; 15 |
+
+**The wrong guess was that payloads cause the collapse.** In the model, small requests, probes, cancellations and their retransmissions sustain it alone: with pings but no ranking, the
+machine receives half the bytes and still has a queue of seconds. The ranking ends the collapse, refunds shorten the tail, and pings halve the remaining queue and the wasted bytes.
+Their gain in latency is within the spread of the runs, which draw different sizes of blocks.
+
+| Other cases, three runs each | Before | After |
+| --- | --- | --- |
+| All machines at 22% of the speed, 100 clients: jobs per second | 8.9; 8.1; 8.9 | 10.1; 10.9; 9.4 |
+| There: bytes stored on non-owners, % | 22; 34; 26 | 34; 28; 35 |
+| 8 machines pause for 3 to 4.5 s and run for 2 s; 256 concurrent puts of 4 KiB: mean, ms | 1,251; 1,193; 1,051 | 398; 312; 333 |
+| No slow machine: bytes stored on non-owners, % | 1.0; 1.0; 1.2 | 1.0; 2.1; 1.9 |
+| The real wave on one machine, thousand jobs per hour | 392; 542; 453 | 484; 419; 424 |
+| There: seconds that the virtual cores waited for their host, which the rate follows | 254; 128; 198 | 162; 220; 219 |
+| There: hedged puts of 20,900; no ping was hedged | 151; 121; 171 | 231; 157; 192 |
+
+**At full size**, one run each on the same machines, and together with other changes such as the control leader's verdicts on slow nodes: the p99 of echoes to storage machines fell from
+1,336 to 125 ms, and the worst machine's TCP timeouts from 660 to 13 a second. Puts took 58 ms instead of 92, and 1.4% instead of 6.0% took over 410 ms. Gets took 28 ms instead of 30.
+Abandoned attempts still had 254 KiB of puts and 208 KiB of gets per job, about 7% of the block traffic.
+
+Not kept, or not built:
+
+- **Hedging a ping after three times the median plus 15 ms.** Without a slow machine it put 2.7 and 3.7% of the bytes on non-owners. An owner now also gets the time of one transfer.
+- **Pings before gets** gained nothing in the table.
+- **Preferring a connected node as the replacement.** With connections that lasted two jobs, puts took 135 ms instead of 112, in single runs that lacked CPU time. It could save about one handshake per job.
+- **Resetting the connection of an abandoned payload.** Wasted bytes were under a tenth of the slow machine's load in the model, and the next call would need a handshake.
+- **The late answer of the abandoned call instead of a ping.** It would save three packets, but one slow disk would then rank its whole machine last.
+- **Probes on the bulk connection.** Behind small payloads they would fail for a server that is alive.
