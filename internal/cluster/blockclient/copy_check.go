@@ -41,9 +41,9 @@ type CopyResult struct {
 	CheckTime time.Time
 }
 
-// ConfirmCopies reports for each block whether three candidates show a copy now, or ten owners their fragments.
-// It reads only their indexes. A put leaves an existing stripe to the sweep, so a fragment counts only if its stamp
-// covers every Put and Stamp of this client.
+// ConfirmCopies reports for each block whether three candidates show a copy now, in as many failure domains as a put
+// needs, or ten owners their fragments. It reads only their indexes. A put leaves an existing stripe to the sweep, so a
+// fragment counts only if its stamp covers every Put and Stamp of this client.
 //
 // It replaces the copies that are lost, or whose nodes are late, as restoration.go describes. An error means that
 // such a transfer has timed out, and has the kind Unavailable or NoSpace.
@@ -166,7 +166,9 @@ func (check *copyCheck) run(ctx context.Context) {
 				check.askNodes(ctx, check.takeUnaskedCandidates)
 				continue
 			}
-			if check.restorer.queueRestorations(ctx, now); !isAwaiting && !check.restorer.isRunning() {
+			check.acceptLostDomains(now)
+			check.restorer.queueRestorations(ctx, now)
+			if check.unsafeCount == 0 || !isAwaiting && !check.restorer.isRunning() {
 				return
 			}
 		}
@@ -283,8 +285,8 @@ func (check *copyCheck) recordAnswer(answer checkAnswer) {
 		}
 		checked.pending = slices.DeleteFunc(checked.pending, func(other *nodeQuery) bool { return other == query })
 		check.addReplica(checked, query.node, replica)
-		if len(checked.holders) == placement.CopyCount {
-			check.client.locations.recordHolders(check.clusterMap, checked.Hash, checked.holders)
+		if counted := check.selectCountedHolders(checked.holders); len(counted) == placement.CopyCount {
+			check.client.locations.recordHolders(check.clusterMap, checked.Hash, counted)
 			check.markSafe(checked)
 		} else if placement.IsAsSafeAsCopies(checked.fragmentOwners) {
 			check.markSafe(checked)

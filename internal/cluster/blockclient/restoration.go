@@ -73,12 +73,19 @@ func (r *restorer) queueRestorations(ctx context.Context, now time.Time) {
 		checked := &r.check.blocks[index]
 		// Copies would triple the space of a coded block.
 		if !checked.isSafe && !checked.isQueued && checked.hasAskedAll && !checked.hasFragment &&
-			len(checked.holders)+len(checked.spares) >= placement.CopyCount &&
-			!slices.ContainsFunc(checked.pending, isAwaited) {
+			checked.hasEnoughSpares() && !slices.ContainsFunc(checked.pending, isAwaited) {
 			checked.isQueued, r.queue = true, append(r.queue, checked)
 		}
 	}
 	r.startRestorations(ctx)
+}
+
+// hasEnoughSpares reports whether copies on the nodes that have answered could make the block safe.
+func (checked *checkedBlock) hasEnoughSpares() bool {
+	if len(checked.holders) >= placement.CopyCount {
+		return checked.hasSpareInOtherDomain()
+	}
+	return len(checked.holders)+len(checked.spares) >= placement.CopyCount
 }
 
 func (r *restorer) startRestorations(ctx context.Context) {

@@ -15,7 +15,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
-	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
 )
 
 const restorationEpoch = 7
@@ -127,13 +126,7 @@ func TestCheckMakesNoCopyOfACodedBlock(t *testing.T) {
 
 // startThreeDomains returns a cluster with two nodes per failure domain. Those of the first have the returned block.
 func startThreeDomains(t *testing.T, timeout time.Duration) (*fakeCluster, block.Range) {
-	cluster := newFakeCluster(t, 6, timeout)
-	record := placementtest.AddNodes(cluster.record)
-	for index, node := range record.StorageNodes {
-		node.FailureDomain = string(rune('a' + index/2))
-	}
-	cluster.publishMap(record)
-	cluster.cachedMap.Store(cluster.latestMap.Load())
+	cluster := newRackCluster(t, 2, timeout)
 	data, whole := makeBlock(1, 100)
 	for _, node := range cluster.nodes[:2] {
 		node.update(func() { node.blocks[whole.Hash] = data })
@@ -157,6 +150,36 @@ func TestB1RestorationUsesThreeFailureDomains(t *testing.T) {
 	require.True(t, cluster.confirmCopies(whole))
 	for nodes := range slices.Chunk(cluster.nodes, 2) {
 		require.Positive(t, countCopies(whole.Hash, nodes...))
+	}
+}
+
+func TestB1CheckCountsTwoCopiesInOneDomainOnlyIfAnotherIsLost(t *testing.T) {
+	closeNode := func(node *fakeNode) { node.endpoint.Close() }
+	for name, test := range map[string]struct {
+		breakNode   func(*fakeNode)
+		brokenCount int
+	}{
+		"healthy": {closeNode, 0}, "one dead node": {closeNode, 1},
+		"dead rack": {closeNode, 2}, "unresponsive rack": {(*fakeNode).pause, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, whole := startThreeDomains(t, longTimeout)
+			data, _ := makeBlock(1, 100)
+			cluster.nodes[2].update(func() { cluster.nodes[2].blocks[whole.Hash] = data })
+			lastRack := cluster.nodes[4:]
+			for _, node := range lastRack[:test.brokenCount] {
+				test.breakNode(node)
+			}
+			if test.brokenCount < len(lastRack) {
+				require.True(t, cluster.confirmCopies(whole))
+				require.Positive(t, countCopies(whole.Hash, lastRack...))
+				return
+			}
+			closeNode(cluster.nodes[3]) // It could take the copy of a holder that happens to be late.
+			// A starved client can need more than one checkTimeout for its probes.
+			require.Eventually(t, func() bool { return cluster.confirmCopies(whole) }, longTimeout, time.Millisecond)
+			require.Equal(t, make([]int32, len(cluster.nodes)), listPutCounts(cluster.nodes...))
+		})
 	}
 }
 
