@@ -203,7 +203,9 @@ func (c *Cache) ReleaseRecalledKeys() map[uint32]*namespacepb.RecallCursor {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for group, cursor := range cursors {
-		if c.shards[ids.GroupID(group)].acknowledged = cursor; cursor.Sequence == 0 {
+		shard := c.shards[ids.GroupID(group)]
+		cursor.UnreportedReadTimeNs = shard.unreportedReadTimeNs
+		if shard.acknowledged = cursor; cursor.Sequence == 0 {
 			delete(cursors, group)
 		}
 	}

@@ -28,6 +28,15 @@ func (c *Cache) RetainReaderLease(inode ids.Inode, margin time.Duration) bool {
 	return remaining > 0
 }
 
+// RecordUnreportedRead makes the following acknowledgements to the shard of inode state that the report of a read at
+// the cluster time readTimeNs has failed. The leader would otherwise conclude from them that there was no such read.
+func (c *Cache) RecordUnreportedRead(inode ids.Inode, readTimeNs int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shard := c.getShardLocked(c.options.GetShard(inode.Slot()))
+	shard.unreportedReadTimeNs = max(shard.unreportedReadTimeNs, readTimeNs)
+}
+
 // AreLeasesEnabled reports whether any shard has answered a lease request. None does if the lease duration is 0.
 func (c *Cache) AreLeasesEnabled() bool {
 	c.mu.RLock()

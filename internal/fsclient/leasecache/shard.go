@@ -49,6 +49,8 @@ type shardLeases struct {
 	// hooks have run too. unreleased has the keys in between. Cursors are immutable.
 	cursor, acknowledged *namespacepb.RecallCursor
 	unreleased           []leasepb.Key
+	// unreportedReadTimeNs is for the field of that name in acknowledged.
+	unreportedReadTimeNs int64
 	// recalled has the sequence number of the latest recall of each key.
 	recalled recentKeys
 

@@ -2,8 +2,10 @@ package metaclient
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -103,7 +105,12 @@ func (c *Client) AcquireReaderLease(ctx context.Context, inode ids.Inode) (State
 func (c *Client) reportRead(ctx context.Context, inode ids.Inode, readTimeNs int64) (State, error) {
 	callStart := c.leases.BeginCall(c.getShard(inode))
 	callStart.Request.ReadTimeNs = readTimeNs
-	return c.readInode(ctx, &namespacepb.GetInodeRequest{Inode: uint64(inode), IgnoresLastUnlink: true}, callStart)
+	request := &namespacepb.GetInodeRequest{Inode: uint64(inode), IgnoresLastUnlink: true}
+	state, err := c.readInode(ctx, request, callStart)
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
+		c.leases.RecordUnreportedRead(inode, readTimeNs)
+	}
+	return state, err
 }
 
 // renewReaderLease runs after key has left the cache, and before its recall is acknowledged. After a

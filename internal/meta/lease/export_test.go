@@ -44,3 +44,5 @@ func (l *Leader) GrantState(
 }
 
 func (l *Leader) EvictAllKeys() { l.evictQueueLocked(&l.leased, 0, l.runtime.ReadMonotonicClock()) }
+
+func (l *Leader) SetNotifyHolder(notifyHolder func(HolderID)) { l.notifyHolder = notifyHolder }

@@ -39,6 +39,8 @@ type holder struct {
 	// lastUseTime is 0 until the removal. No read under the client's leases is later.
 	lastUseTime   time.Duration
 	recallHistory recallHistory
+	// unreportedReadTimeNs is the latest value of that field in an acknowledgement.
+	unreportedReadTimeNs int64
 	// reportedLatency is from the latest request since the last maintenance pass, or 0.
 	reportedLatency time.Duration
 }
@@ -93,6 +95,7 @@ func (h *holder) acknowledgeRecalls(term uint64, cursor *namespacepb.RecallCurso
 	acknowledged := h.getAcknowledgedSequence()
 	if cursor.GetTerm() == term && cursor.GetRegistration() == h.registration && cursor.GetSequence() > acknowledged {
 		h.recalls = slices.Delete(h.recalls, 0, int(min(cursor.Sequence, h.lastSequence)-acknowledged))
+		h.unreportedReadTimeNs = max(h.unreportedReadTimeNs, cursor.UnreportedReadTimeNs)
 		h.recallHistory.recordKernelWait(time.Duration(cursor.KernelWaitNs))
 		h.signalProgress()
 	}

@@ -206,7 +206,9 @@ func (l *Leader) resolveModifyTime(r *revocation, command *shardpb.Command) *sha
 	if r.readerRecord == nil || mtimeNs == 0 {
 		return command
 	}
-	isUnanswered := func(query recall) bool { return query.holder.getAcknowledgedSequence() < query.sequence }
+	isUnanswered := func(query recall) bool {
+		return query.holder.getAcknowledgedSequence() < query.sequence || query.holder.unreportedReadTimeNs > mtimeNs
+	}
 	l.mu.Lock()
 	mayBeRead := r.hasUnknownReader || r.readerRecord.readTimes.getLatestExcept(r.requester) > mtimeNs ||
 		slices.ContainsFunc(r.queries, isUnanswered) ||

@@ -208,3 +208,20 @@ func TestReaderIsQueriedAfterItsLeaseHasEnded(t *testing.T) {
 		require.Less(t, time.Duration(f.cluster.Now()-writeTimeNs), leasepb.ReadRetention)
 	}
 }
+
+func TestFailedReportOfALaterReadDropsTentativeMtime(t *testing.T) {
+	for _, readDelayNs := range []int64{-1, 1} {
+		f := newFixture(t, version.NewestFormat)
+		file := f.client.CreateFile(root, "file")
+		f.cluster.AdvanceClock(2 * lease.DefaultDuration)
+		writeTimeNs := f.cluster.Now()
+		f.readAttributes(file, &namespacepb.LeaseRequest{Holder: 1})
+		f.SetNotifyHolder(func(holder lease.HolderID) {
+			if cursor := f.PollRecalls(holder, nil).GetCursor(); cursor != nil {
+				cursor.UnreportedReadTimeNs = writeTimeNs + readDelayNs
+				f.PollRecalls(holder, cursor)
+			}
+		})
+		require.Equal(t, readDelayNs < 0, f.commitTentatively(file, writeTimeNs))
+	}
+}

@@ -103,9 +103,11 @@ type RecallCursor struct {
 	Registration uint64 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
 	Sequence     uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// In an acknowledgement: the total time for which the client's acknowledgements have waited for its kernel's cache.
-	KernelWaitNs  int64 `protobuf:"varint,4,opt,name=kernel_wait_ns,json=kernelWaitNs,proto3" json:"kernel_wait_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KernelWaitNs int64 `protobuf:"varint,4,opt,name=kernel_wait_ns,json=kernelWaitNs,proto3" json:"kernel_wait_ns,omitempty"`
+	// In an acknowledgement: the cluster time of the latest read on this shard whose report for a recall has failed, or 0.
+	UnreportedReadTimeNs int64 `protobuf:"fixed64,5,opt,name=unreported_read_time_ns,json=unreportedReadTimeNs,proto3" json:"unreported_read_time_ns,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RecallCursor) Reset() {
@@ -162,6 +164,13 @@ func (x *RecallCursor) GetSequence() uint64 {
 func (x *RecallCursor) GetKernelWaitNs() int64 {
 	if x != nil {
 		return x.KernelWaitNs
+	}
+	return 0
+}
+
+func (x *RecallCursor) GetUnreportedReadTimeNs() int64 {
+	if x != nil {
+		return x.UnreportedReadTimeNs
 	}
 	return 0
 }
@@ -567,12 +576,13 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x125\n" +
-	"\x06access\x18\x04 \x01(\v2\x1d.vulcan.namespace.InodeAccessR\x06access\"\x88\x01\n" +
+	"\x06access\x18\x04 \x01(\v2\x1d.vulcan.namespace.InodeAccessR\x06access\"\xbf\x01\n" +
 	"\fRecallCursor\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12$\n" +
-	"\x0ekernel_wait_ns\x18\x04 \x01(\x03R\fkernelWaitNs\"\xda\x04\n" +
+	"\x0ekernel_wait_ns\x18\x04 \x01(\x03R\fkernelWaitNs\x125\n" +
+	"\x17unreported_read_time_ns\x18\x05 \x01(\x10R\x14unreportedReadTimeNs\"\xda\x04\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12B\n" +
 	"\facknowledged\x18\x02 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\facknowledged\x12A\n" +

@@ -53,6 +53,7 @@ func (m *RecallCursor) CloneVT() *RecallCursor {
 	r.Registration = m.Registration
 	r.Sequence = m.Sequence
 	r.KernelWaitNs = m.KernelWaitNs
+	r.UnreportedReadTimeNs = m.UnreportedReadTimeNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -239,6 +240,9 @@ func (this *RecallCursor) EqualVT(that *RecallCursor) bool {
 		return false
 	}
 	if this.KernelWaitNs != that.KernelWaitNs {
+		return false
+	}
+	if this.UnreportedReadTimeNs != that.UnreportedReadTimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -553,6 +557,12 @@ func (m *RecallCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnreportedReadTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnreportedReadTimeNs))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.KernelWaitNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KernelWaitNs))
@@ -997,6 +1007,9 @@ func (m *RecallCursor) SizeVT() (n int) {
 	if m.KernelWaitNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KernelWaitNs))
 	}
+	if m.UnreportedReadTimeNs != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1412,6 +1425,16 @@ func (m *RecallCursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedReadTimeNs", wireType)
+			}
+			m.UnreportedReadTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreportedReadTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
