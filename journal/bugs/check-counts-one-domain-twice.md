@@ -1,6 +1,6 @@
 # A save's check counted two copies in one failure domain
 
-- **Found by** an independent model that checked recorded histories under faults. The start of this round had it too.
+- **Found by** an independent model that checked recorded histories under faults. 360a2caf had it too.
 - **Symptom.** A hedge beside a starved node left two copies in one of three racks, and a node of a second rack died before `close`. The close succeeded with
   the block in two racks, although the second had healthy nodes. The loss of those two racks then gave `EIO`. It showed in 2 of 3 runs.
 - **Cause.** The check of copies counted nodes, while a put counts domains (B1).
