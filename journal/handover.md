@@ -76,3 +76,28 @@ The scenario `leases` now includes planned restarts. In up to 400 seeds it found
 | A grant checks the filter; a revalidation does | 97; 39 |
 | The filter keeps the keys that have records | 31 |
 | The bitmap has the listed holders; the later ones | 1; 1 |
+
+## Long leases of 4 s
+
+A change of a popular inode still waited 7 s after a failure ([K147](bugs/K147.md)). The wave makes no such change: with 12 metadata nodes and long leases
+forced on, its longest call was 0.4 and 1.1 s after a metadata node and two storage nodes were killed, and 1.4 s twice after they were paused. The second figure of each is for the control leader.
+
+| Option | Verdict |
+| --- | --- |
+| Log the holders, and end the wait when all have reached the new leader | Not built: it changes a stored format, and one dead holder still costs the full duration |
+| Let the control leader ask all sessions to drop the old leases | Not built: the same for a dead holder, and nothing ties a holder to a live session |
+| Count the wait from the last message of the old leader | Unsafe: another majority, or a client, may have confirmed its term later |
+| **4 s, and the same 1.3 s for the extension** | Chosen. Overload still lengthens all leases, to up to 6 s |
+
+`TestHotSpots` with 2,540 clients, 6 nodes, 120 shards and 25,400 operations a second for 14 s, in three alternating runs on an idle 32-core machine:
+
+| | 7 s | 4 s |
+| --- | --- | --- |
+| A popular change while its leader is paused, s | Not reached; 7.6; 7.6 | 4.8; 4.8; 4.6 |
+| After the crash of a holder, s | 6.9; 7.0; 7.0 | 4.0; 4.0; 4.0 |
+| Batches per operation | 0.010; 0.018; 0.021 | 0.039; 0.036; 0.038 |
+| Direct extensions per operation | 0.055; 0.129; 0.051 | 0.061; 0.184; 0.152 |
+| Metadata CPU per operation, µs | 515; 341; 328 | 329; 354; 339 |
+| p99, ms | 25,927; 207; 377 | 272; 585; 336 |
+
+The first run with 7 s collapsed while the host withheld CPU time, and reached its time limit. The cause was not examined. A higher load was not compared.
