@@ -84,6 +84,29 @@ func (f *fixture) runClientScript(t *testing.T, directory, script string) {
 		ENDPOINT=`+f.access.Endpoint+` BUCKET=`+f.access.Bucket+` MOUNTED=`+f.bucketPath), script)
 }
 
+func TestTargetOfALinkIsDeletedWithoutAMove(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.runClientScript(t, t.TempDir(), `
+		export RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=false RCLONE_S3_ENDPOINT=$ENDPOINT
+		export RCLONE_S3_ACCESS_KEY_ID=$AWS_ACCESS_KEY_ID RCLONE_S3_SECRET_ACCESS_KEY=$AWS_SECRET_ACCESS_KEY
+		echo reads >file
+		for name in synced copied listed; do
+			rclone copyto file ":s3:$BUCKET/$name/target"; ln -s target "$MOUNTED/$name/link"
+		done
+		rclone copy ":s3:$BUCKET/synced" synced; rm synced/target
+		rclone sync --retries 1 synced ":s3:$BUCKET/synced"
+		test ! -e "$MOUNTED/synced/target"
+
+		rclone copyto ":s3:$BUCKET/copied/link" ":s3:$BUCKET/copied/copy"
+		rclone deletefile --retries 1 ":s3:$BUCKET/copied/target"
+		cmp file "$MOUNTED/copied/copy"
+
+		rclone lsl ":s3:$BUCKET/listed"
+		aws --endpoint-url "$ENDPOINT" s3 rm "s3://$BUCKET/listed/target"
+		test ! -e "$MOUNTED/listed/target"`)
+}
+
 func TestMoveOntoALinkToItsSourceKeepsTheFile(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

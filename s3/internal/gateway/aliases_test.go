@@ -69,6 +69,24 @@ func TestDeleteIsRefusedAfterAHeadOfALinkToItsFile(t *testing.T) {
 	f.requireObject("second", "reads")
 }
 
+func TestDeleteIsRefusedOnlyAfterAHeadOfItsOwnKey(t *testing.T) {
+	f := newFixture(t)
+	links := make([]string, 2*maxKeysPerFile)
+	for index := range links {
+		links[index] = fmt.Sprint("link", index)
+		f.requireSuccess(f.files.Symlink(t.Context(), "sample", links[index]))
+	}
+	f.requireSuccess(f.putObject("sample", "reads"))
+	f.headObject(links[0])
+	f.requireSuccess(f.deleteObject("sample"), f.putObject("sample", "reads"))
+
+	f.headObject("sample")
+	for _, link := range links {
+		f.headObject(link)
+	}
+	f.requireCode("AccessDenied", f.deleteObject("sample"))
+}
+
 func TestExaminedKeysAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var examined examinedKeys

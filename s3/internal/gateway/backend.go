@@ -50,6 +50,8 @@ type bucket struct {
 	// files acts as user, and cannot leave the bucket's directory.
 	files *client.Client
 	user  config.S3Key
+	// programName identifies the S3 client that has sent the request.
+	programName string
 }
 
 // getUser returns the authenticated caller. It refuses anonymous callers and the library's root account.
@@ -67,7 +69,11 @@ func (f *fileBackend) openBucket(request context.Context, name string) (*bucket,
 	if err != nil {
 		return nil, err
 	}
-	return f.openBucketAs(user, name)
+	b, err := f.openBucketAs(user, name)
+	if err == nil {
+		b.programName = getProgramName(request)
+	}
+	return b, err
 }
 
 func (f *fileBackend) openBucketAs(user config.S3Key, name string) (*bucket, error) {

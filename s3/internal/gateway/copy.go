@@ -47,6 +47,8 @@ func (f *fileBackend) openCopySource(
 	if err = cmp.Or(err, address.checkNotAlias(destination),
 		backend.EvaluateCopySourcePreconditions(source.ETag, source.info.ModTime(), conditions)); err != nil {
 		source.Discard()
+	} else if !source.isDestination {
+		address.bucket.recordRead(address.key, source.info, true)
 	}
 	return source, err
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,23 +11,33 @@ import (
 	"sync"
 	"time"
 
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3err"
 )
 
 // A move sends no copy if the headers of its destination equal those of its source, as they do for a symbolic link to
 // that source. It then deletes the only copy. A file does not know the links to it, so the gateway remembers the keys
-// whose headers each user has read without a download.
+// whose headers each user's program has read without a download or a copy. A move has read those of both keys.
 
 const (
 	// examinationTimeout is the minimum time for which a key is remembered, unless maxExaminedFileCount ends that.
 	examinationTimeout   = time.Minute
-	maxExaminedFileCount = 1 << 15
+	maxExaminedFileCount = 1 << 16
 	maxKeysPerFile       = 4
+	maxProgramNameBytes  = 32
 )
 
 type examinedFile struct {
-	accessKey string
-	inode     uint64
+	accessKey, programName string
+	inode                  uint64
+	// onlyKey is set for a second entry with just that key, which the file's other keys cannot evict.
+	onlyKey objectKey
+}
+
+// getProgramName returns the start of the request's User-Agent, such as "rclone". The rest can vary between requests.
+func getProgramName(request context.Context) string {
+	name, _, _ := bytes.Cut(request.(*fasthttp.RequestCtx).UserAgent(), []byte("/"))
+	return string(name[:min(len(name), maxProgramNameBytes)])
 }
 
 type examinedKey struct {
@@ -77,13 +89,28 @@ func (e *examinedKeys) recordRead(file examinedFile, bucketName string, key obje
 }
 
 func (b *bucket) identifyFile(info fs.FileInfo) examinedFile {
-	return examinedFile{b.user.AccessKey, getAttributes(info).Inode}
+	return examinedFile{accessKey: b.user.AccessKey, programName: b.programName, inode: getAttributes(info).Inode}
 }
 
-// checkNotLinkTarget refuses the delete of a file's only name, key, if the user has just examined another key that
-// still reaches that file. info describes the file.
+func (f examinedFile) selectKey(key objectKey) examinedFile {
+	f.onlyKey = key
+	return f
+}
+
+// recordRead remembers key, which reaches the file that info describes, or forgets it if isDownload is set.
+func (b *bucket) recordRead(key objectKey, info fs.FileInfo, isDownload bool) {
+	file := b.identifyFile(info)
+	b.backend.examined.recordRead(file, b.name, key, isDownload)
+	b.backend.examined.recordRead(file.selectKey(key), b.name, key, isDownload)
+}
+
+// checkNotLinkTarget refuses the delete of a file's only name, key, if the program has just examined both key and
+// another key that still reaches that file. info describes the file.
 func (b *bucket) checkNotLinkTarget(key objectKey, info fs.FileInfo) error {
 	file := b.identifyFile(info)
+	if len(b.backend.examined.listKeys(file.selectKey(key))) == 0 {
+		return nil
+	}
 	for _, other := range b.backend.examined.listKeys(file) {
 		if other.bucketName == b.name && other.key == key {
 			continue
@@ -106,7 +133,7 @@ func (b *bucket) checkNotLinkTarget(key objectKey, info fs.FileInfo) error {
 		if err == nil && b.identifyFile(target) == file {
 			return describeError(s3err.ErrAccessDenied, fmt.Sprintf("%q in the bucket %q reaches this file through a "+
 				"symbolic link, and is no copy of it. Delete that link first, or repeat the delete %v after "+
-				"the last HEAD of that key.", other.key, other.bucketName, examinationTimeout))
+				"the last HEAD of either key.", other.key, other.bucketName, examinationTimeout))
 		}
 	}
 	return nil

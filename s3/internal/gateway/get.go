@@ -30,7 +30,7 @@ func (f *fileBackend) openObject(
 	}
 	object, err := b.openObject(parsed)
 	if err == nil {
-		f.examined.recordRead(b.identifyFile(object.info), b.name, parsed, isDownload)
+		b.recordRead(parsed, object.info, isDownload)
 	}
 	return object, err
 }
