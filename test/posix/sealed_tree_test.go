@@ -34,6 +34,7 @@ func TestSealedTree(t *testing.T) {
 		testDescriptorsAfterAnUnseal,
 		testBoundFileOpensAfterAnUnseal,
 		testRefusalAfterAnUnsealAdmitsNoOtherCall,
+		testDescriptorCallIsRefusedOnceAfterAnUnseal,
 		testSealedDescriptorSeesAnImmediateAppend,
 		testUnsealDetachesNoMount,
 		testSealedTreeSurvivesGarbageCollection,
@@ -376,6 +377,34 @@ func testRefusalAfterAnUnsealAdmitsNoOtherCall(t *testing.T, f fixture) {
 	f.requireSealCommand(t, "unseal", a)
 	for _, check := range checks {
 		check()
+	}
+}
+
+func testDescriptorCallIsRefusedOnceAfterAnUnseal(t *testing.T, f fixture) {
+	a, b := f.getPaths("tree")
+	calls := map[string]func(file, attempt int) error{
+		"fchmod":    func(file, attempt int) error { return unix.Fchmod(file, 0o600+uint32(attempt)) },
+		"fchown":    func(file, attempt int) error { return unix.Fchown(file, -1, []int{-1, os.Getgid()}[attempt%2]) },
+		"fsetxattr": func(file, attempt int) error { return unix.Fsetxattr(file, "user.x", make([]byte, attempt), 0) },
+		"futimens": func(file, _ int) error {
+			if _, _, errno := unix.Syscall6(unix.SYS_UTIMENSAT, uintptr(file), 0, 0, 0, 0, 0); errno != 0 {
+				return errno
+			}
+			return nil
+		},
+	}
+	runShell(t, f.a, `mkdir tree; cd tree; touch fchmod fchown fsetxattr futimens`)
+	f.requireSealCommand(t, "seal", a)
+	files := make(map[string]*os.File)
+	for name := range calls {
+		files[name] = openFile(t, b+"/"+name, os.O_RDONLY)
+	}
+	f.requireSealCommand(t, "unseal", a)
+	for name, call := range calls {
+		assert.ErrorIs(t, call(int(files[name].Fd()), 0), unix.ESTALE, name)
+		for attempt := 1; attempt < 4; attempt++ {
+			assert.NoError(t, call(int(files[name].Fd()), attempt), "%s, attempt %d", name, attempt)
+		}
 	}
 }
 

@@ -37,6 +37,8 @@ type kernelNode struct {
 	dentryKey atomic.Pointer[dentryKey]
 	// sealed is set if the node was reached in a sealed tree. A directory keeps that seal permanently.
 	sealed atomic.Pointer[sealedtree.Node]
+	// hasRefusedDescriptorCall is set once a call on a descriptor has failed with ESTALE because that seal has ended.
+	hasRefusedDescriptorCall atomic.Bool
 	// use is the directoryUse of a directory.
 	use atomic.Uint32
 	// isDisplaced is set if a directory has got another node at its new name, while this one can get mounts.

@@ -165,6 +165,13 @@ func (fs *fileSystem) checkCachedPathOnce(ctx *requestContext, n *kernelNode) er
 		return err
 	}
 	request := refusedRequest{n.id, ctx.opcode, systemcall.Wait(int(ctx.thread))}
+	// Only the program repeats a call on a descriptor, with any registers and in any thread. It uses no cached entry.
+	if request.call.AccessesAttributesByDescriptor() {
+		if n.hasRefusedDescriptorCall.Swap(true) {
+			return nil
+		}
+		return err
+	}
 	state := fs.threads.get(ctx.thread)
 	if state.unsealedRequest != nil && *state.unsealedRequest == request {
 		state.unsealedRequest, err = nil, nil
@@ -175,8 +182,8 @@ func (fs *fileSystem) checkCachedPathOnce(ctx *requestContext, n *kernelNode) er
 	return err
 }
 
-// refusedRequest identifies the repetition of a request. The thread's next request need not be one, because the kernel
-// repeats no call on a descriptor, such as fchmod.
+// refusedRequest identifies the kernel's repetition of a request, which has the same registers. The thread's next
+// request need not be one.
 type refusedRequest struct {
 	node   nodeID
 	opcode uint32

@@ -32,6 +32,8 @@ var i386Numbers = map[uint64]uint64{
 	428: unix.SYS_OPEN_TREE, 429: unix.SYS_MOVE_MOUNT, 439: unix.SYS_FACCESSAT2,
 	431: unix.SYS_FSCONFIG, 437: unix.SYS_OPENAT2, 452: unix.SYS_FCHMODAT2,
 	52: unix.SYS_UMOUNT2, 341: unix.SYS_NAME_TO_HANDLE_AT, 426: unix.SYS_IO_URING_ENTER,
+	94: unix.SYS_FCHMOD, 95: unix.SYS_FCHOWN, 207: unix.SYS_FCHOWN,
+	228: unix.SYS_FSETXATTR, 231: unix.SYS_FGETXATTR, 237: unix.SYS_FREMOVEXATTR,
 }
 
 // x32Numbers is i386Numbers for the x32 calls whose numbers differ from the native ones in more than x32CallBit.

@@ -25,3 +25,13 @@ func (c Call) IsStatByPath() bool {
 	_, hasDescriptor := c.GetStatDescriptor()
 	return pathStatCalls[c.number] && !hasDescriptor
 }
+
+// AccessesAttributesByDescriptor reports whether the call changes attributes, or reads an extended one, without a path.
+func (c Call) AccessesAttributesByDescriptor() bool {
+	switch c.number {
+	case unix.SYS_FCHMOD, unix.SYS_FCHOWN, unix.SYS_FSETXATTR, unix.SYS_FGETXATTR, unix.SYS_FREMOVEXATTR:
+		return true
+	default:
+		return c.number == unix.SYS_UTIMENSAT && c.registers[1] == 0
+	}
+}
