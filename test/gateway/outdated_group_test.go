@@ -13,11 +13,17 @@ import (
 
 // These cases of TestHandlesOfOneFile write through a handle that has missed a write of another client of the gateway.
 
+// openOnMount opens the file on the gateway's mount, as Samba does.
+func (f sharedFile) openOnMount() *os.File {
+	file, err := os.OpenFile(filepath.Join(f.server.sharePath, f.name), os.O_RDWR, 0)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { file.Close() })
+	return file
+}
+
 // openLockedRange locks as Samba does with "posix locking". The SMB client of the tests cannot lock.
 func (f sharedFile) openLockedRange(start, length int64) *os.File {
-	holder, err := os.OpenFile(filepath.Join(f.server.sharePath, f.name), os.O_RDWR, 0)
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { holder.Close() })
+	holder := f.openOnMount()
 	require.NoError(f.t, unix.FcntlFlock(holder.Fd(), unix.F_OFD_SETLK,
 		&unix.Flock_t{Type: unix.F_WRLCK, Start: start, Len: length}))
 	return holder
@@ -99,4 +105,35 @@ func checkOutdatedLockedOverwriteFails(t *testing.T, file sharedFile) {
 	_, err := outdated.WriteAt([]byte("TTTTT"), 0)
 	require.ErrorIs(t, err, unix.EIO)
 	require.Equal(t, "AAAACCGG", file.readRemotely())
+}
+
+// checkEmptyVersionIsTruncated uses the gateway's mount, because Samba can omit a truncation to the present size.
+func checkEmptyVersionIsTruncated(t *testing.T, shared sharedFile) {
+	for name, saveData := range map[string]func(sharedFile){
+		"append":  func(f sharedFile) { f.saveRemotely(os.O_APPEND, "CCCC") },
+		"rewrite": func(f sharedFile) { f.saveRemotely(os.O_TRUNC, "CCCC") },
+		"append and write of another group": func(f sharedFile) {
+			f.saveRemotely(os.O_APPEND, "CC")
+			f.writeText(f.openHandle(os.O_RDWR), "GG", 2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := sharedFile{t, shared.server, shared.name + name, shared.remotePath + name}
+			file.saveRemotely(os.O_CREATE, "")
+			outdated := file.openOnMount()
+			saveData(file)
+			require.NoError(t, outdated.Truncate(0))
+			require.Empty(t, file.readRemotely())
+			requireWrite(t, outdated, "TT", 0)
+			require.Equal(t, "TT", file.readRemotely())
+		})
+	}
+
+	// A truncation that has removed nothing does not permit the replacement of a later save.
+	shared.saveRemotely(os.O_TRUNC, "")
+	writer := shared.openOnMount()
+	require.NoError(t, writer.Truncate(0))
+	shared.saveRemotely(os.O_APPEND, "CCCC")
+	requireWrite(t, writer, "TT", 4)
+	require.Equal(t, "CCCCTT", shared.readRemotely())
 }

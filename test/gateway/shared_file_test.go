@@ -91,6 +91,7 @@ func TestHandlesOfOneFile(t *testing.T) {
 		"OutdatedOverwriteFails":    checkOutdatedOverwriteFails,
 		"OutdatedLockedWriteFails":  checkOutdatedLockedOverwriteFails,
 		"OutdatedTruncationApplies": checkOutdatedTruncationApplies,
+		"EmptyVersionIsTruncated":   checkEmptyVersionIsTruncated,
 		"GroupsWriteInOrder":        checkGroupsWriteInOrder,
 	} {
 		t.Run(name, func(t *testing.T) {

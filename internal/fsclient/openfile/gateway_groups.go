@@ -23,7 +23,8 @@ func (w *workingCopy) checkGroupConflict() error {
 	f := w.file
 	if !f.table.isGateway ||
 		evaluate(f, func() bool { return w.status.Base.ID >= f.localSavedID || w.isOnlyTruncated }) ||
-		w.writer.ListChangedRanges().Contains(0, math.MaxInt64) {
+		w.writer.ListChangedRanges().Contains(0, math.MaxInt64) ||
+		w.writeSet.hasUnsavedTruncation && w.writer.GetStatus().Size == 0 { // An empty base has no changed range.
 		return nil
 	}
 	return errGroupConflict
@@ -44,6 +45,25 @@ func (w *workingCopy) recordGatewayEditorLocked(h *Handle, isRewrite bool) {
 	if !slices.Contains(w.gatewayEditors, h) {
 		w.gatewayEditors = append(w.gatewayEditors, h)
 	}
+}
+
+// prepareGatewayTruncation makes h a rewriter if it truncates an empty working copy to 0 while the newest version is
+// nonempty. A gateway's copy does not follow that version, and a save without a change would merge with it. The caller
+// holds w.mu.
+func (w *workingCopy) prepareGatewayTruncation(ctx context.Context, h *Handle, size int64) error {
+	f := w.file
+	if !f.table.isGateway || size > 0 || w.writer.GetStatus().Size > 0 {
+		return nil
+	}
+	err := f.retryDuringOutage(ctx, func() error { return f.Refresh(ctx) })
+	if err != nil || f.GetState().Attributes.Size == 0 {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	w.recordGatewayEditorLocked(h, true)
+	w.writer.MarkRewriter()
+	return nil
 }
 
 // listUnlockedSharersLocked returns the handles of a gateway that must keep their version if a save of w merges with

@@ -80,6 +80,9 @@ func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 		if err := w.prepareResize(ctx, size); err != nil {
 			return err
 		}
+		if err := w.prepareGatewayTruncation(ctx, h, size); err != nil {
+			return err
+		}
 		// The stores to a mapping cannot fail, so the call that makes room for them reserves their quota.
 		previous, mayBeMapped := w.writer.GetStatus(), h.isReadable() && f.table.cache != nil
 		if size > previous.Size && mayBeMapped {
