@@ -67,8 +67,17 @@ without a call released the handoffs.
 ## Handoffs
 
 A busy node keeps them for 2.5 to 5 minutes, at random. A lower rate instead would spread the same work over the wave. An owner first asks without requesting repair.
-Between changes of the repair version it asks only every 2.5 to 5 minutes, because every known loss of a copy changes that version or is noticed by a holder.
-**The cost:** on a busy node, a loss that has neither effect is found up to 5 minutes later. `vulcan gc run` always checks.
+It postpones only blocks with three confirmed copies in distinct domains, and confirms them again after each GC cycle and each change of the repair version.
+
+Three further delays were built and deleted:
+
+| Delay | Why it was deleted |
+| --- | --- |
+| Between changes of the repair version, an owner asked only every 2.5 to 5 minutes, and otherwise presumed handoffs | [`status` was wrong after a rack's pause](bugs/healthy-status-after-rack-pause.md), and a missing block was reported up to 5 minutes late |
+| A holder waited 30 to 60 s if two copies might share a domain | The same bug. It cannot tell whether they do, so it now starts at once. With few domains that applies to most handoffs |
+| Each offer of the rebalancing round waited up to 20 s for a slow node | [Drains stalled](bugs/drain-waits-for-slow-nodes.md) |
+
+So cause 4 remains: under load, all owners call their holders after each GC cycle. The measurements above include the last two delays.
 
 **At full size the first version moved more, not less.** No node was impaired and the slowest storage machine's echoes had a p90 of 0.2 s, with 48 to 120 nodes avoided; release 0.6.0 impaired 22 on the same machines. But repair fetched
 690 KiB per job. A pause of 5 s between the set-up and the wave counted as idle, and a GC cycle fell into it. All nodes started all handoffs at once, opened 200,000 connections
@@ -76,7 +85,7 @@ and moved 25 GiB into the wave's first 12 s. Passes that waited for a slow owner
 repair for the few blocks that lay further back, which moved their whole groups.
 
 So a pause must now last half as long as the load before it, up to 15 s for a holder and 45 s for an owner. Handoffs start in ten batches, skip the groups of a slow
-owner, and omit the two rounds for degraded blocks. An owner asks all holders. Neither this nor the presumption was measured by itself, since both need hundreds of nodes.
+owner, and omit the two rounds for degraded blocks. An owner asks all holders. This was not measured by itself, since it needs hundreds of nodes.
 
 Two costs remain. A node that goes out needs a complete audit, so the owners then request all postponed handoffs beside its repair. And a new control leader starts without
 verdicts, and restarts the down timeout: across two elections, dead nodes were marked down after 41 s.

@@ -46,8 +46,7 @@ type AuditStatus struct {
 	// A full node omits those that another node has.
 	RequestedCount int64
 	// HandoffCount is the number of those that have three copies on other nodes, as after a
-	// hedged put, or are presumed to (postponement). A holder whose copy is corrupt counts the block
-	// in its own DegradedCount.
+	// hedged put. A holder whose copy is corrupt counts the block in its own DegradedCount.
 	HandoffCount int64
 	// UnavailableCount is the number of requested blocks that no node which answered has.
 	UnavailableCount int64

@@ -19,16 +19,12 @@ import (
 const (
 	// A group waits between half of maxHandoffDelay and all of it, so that the moves do not coincide.
 	maxHandoffDelay = 5 * time.Minute
-	// sharedDomainHandoffDelay replaces maxHandoffDelay if two copies may be in one failure domain.
-	sharedDomainHandoffDelay = time.Minute
 	// A pause of the load starts the handoffs after at most maxHandoffPause. A pass cannot yield when the load
 	// resumes, so they start in up to handoffBatchCount batches, one per handoffCheckInterval.
 	maxHandoffPause      = 15 * time.Second
 	handoffBatchCount    = 10
 	minHandoffBatchSize  = 8
 	handoffCheckInterval = time.Second
-	// maxSlowNodeWait bounds the wait of one page of moves for a slow node.
-	maxSlowNodeWait = 20 * time.Second
 )
 
 // handoffQueue holds the groups with postponed handoffs. It is safe for concurrent use.
@@ -42,11 +38,11 @@ type handoffQueue struct {
 	batchSize int
 }
 
-func (queue *handoffQueue) addGroup(group placement.Group, maxDelay time.Duration) {
+func (queue *handoffQueue) addGroup(group placement.Group) {
 	queue.mu.Lock()
 	defer queue.mu.Unlock()
 	if _, isQueued := queue.deadlines[group]; !isQueued {
-		queue.deadlines[group] = time.Now().Add(maxDelay - rand.N(maxDelay/2))
+		queue.deadlines[group] = time.Now().Add(maxHandoffDelay - rand.N(maxHandoffDelay/2))
 		watch.Notify(queue.added)
 	}
 }
@@ -84,14 +80,12 @@ func (repairer *Repairer) ObserveWrite(group placement.Group) {
 	if repairer.isOwner(clusterMap, group) {
 		return
 	}
-	candidates, maxDelay := clusterMap.GetCandidates(group), sharedDomainHandoffDelay
-	if !slices.ContainsFunc(candidates, repairer.isSelf) {
-		// Readers find this copy only through an older map, so the next pass must cover it (B3).
-		repairer.addDirty([]placement.Group{group}, oneCopyRound)
-	} else if repairer.isFirstOfItsDomain(candidates) {
-		maxDelay = maxHandoffDelay
+	if repairer.isFirstOfItsDomain(clusterMap.GetCandidates(group)) {
+		repairer.handoffs.addGroup(group)
+		return
 	}
-	repairer.handoffs.addGroup(group, maxDelay)
+	// The block may lack a failure domain (B1), or readers find this copy only through an older map (B3).
+	repairer.MarkDirty(group)
 }
 
 // isFirstOfItsDomain reports whether this node is among candidates, and no earlier one shares its failure domain.
@@ -138,17 +132,4 @@ func (repairer *Repairer) mayPostponeHandoffs(clusterMap *placement.Map) bool {
 			return node.State == controlpb.NodeState_NODE_STATE_DRAINING ||
 				!node.IsRemoved() && (node.IsOutDeferred || node.Out && !node.IsEvacuated)
 		})
-}
-
-// waitForSlowNodes delays moves of blocks that have all their copies while this node or target is slow.
-// A slow node that drains does not wait for itself.
-func (repairer *Repairer) waitForSlowNodes(ctx context.Context, target *placement.Node) {
-	ctx, cancel := context.WithTimeout(ctx, maxSlowNodeWait)
-	defer cancel()
-	self, slow := repairer.getMap().GetStorageNode(repairer.options.NodeID), repairer.options.SlowNodes
-	for slow.Contains(target.ID) || slow.Contains(self.ID) && self.State == controlpb.NodeState_NODE_STATE_ACTIVE {
-		if !ctxtime.Sleep(ctx, handoffCheckInterval) {
-			return
-		}
-	}
 }

@@ -11,9 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
 )
 
@@ -52,7 +54,7 @@ func TestHandoffsStartInBatchesAndStopWhenTheLoadResumes(t *testing.T) {
 		repairer := New(holder.options)
 		repairer.markBusy(0)
 		for group := range placement.Group(200) {
-			repairer.handoffs.addGroup(group, maxHandoffDelay)
+			repairer.handoffs.addGroup(group)
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
@@ -92,7 +94,7 @@ func TestBusyHolderPostponesAHandoffUntilACandidateRestarts(t *testing.T) {
 	cluster.requireCopies(target, 1, candidates[:3]...)
 }
 
-func TestBusyHolderRestoresTheSpreadWhenANodeReturns(t *testing.T) {
+func TestBusyHolderRestoresTheSpreadWithoutDelay(t *testing.T) {
 	cluster := newTestCluster(t, 4)
 	candidates, record := cluster.getCandidates(target), cluster.record.CloneVT()
 	holder := candidates[3]
@@ -105,9 +107,7 @@ func TestBusyHolderRestoresTheSpreadWhenANodeReturns(t *testing.T) {
 	putCopies(target, 1, candidates[1:]...)
 	holder.markBusy(time.Hour)
 	holder.ObserveWrite(targetGroup)
-	record = record.CloneVT()
-	record.Version, record.RepairVersion = 2, 2
-	cluster.setMap(record, cluster.nodes...)
+	require.Len(t, holder.dirtySignal, 1)
 	require.True(t, holder.runOnePass())
 	cluster.requireCopies(target, 1, candidates[:3]...)
 }
@@ -130,35 +130,29 @@ func TestBusyOwnerRequestsOnlyBlocksThatLackCopies(t *testing.T) {
 	require.Zero(t, auditTarget(t, tracker, 1, startTime.Add(maxHandoffDelay+handoffStallTimeout)).HandoffCount)
 }
 
-func TestBusyOwnerPresumesHandoffsOnlyWhileNothingCanHaveTakenCopies(t *testing.T) {
-	for name, endPresumption := range map[string]func(*auditTracker, *Audit, *time.Time){
-		"deadline":        func(_ *auditTracker, _ *Audit, now *time.Time) { *now = now.Add(maxHandoffDelay) },
-		"requested cycle": func(_ *auditTracker, audit *Audit, _ *time.Time) { audit.IsRequested = true },
-		"idle node":       func(tracker *auditTracker, _ *Audit, _ *time.Time) { tracker.markBusy(0) },
-		"restart": func(tracker *auditTracker, _ *Audit, _ *time.Time) {
-			record := tracker.getMap().Record().CloneVT()
-			record.Version, record.RepairVersion = 2, 2
-			tracker.options.Maps.(*testNode).clusterMap.Store(placementtest.NewMap(t, record))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			tracker, _ := newHandoffCluster(t)
-			tracker.markBusy(time.Hour)
-			audit, now := Audit{CycleEpoch: 1, Version: 1}, time.Now()
-			runAudit := func() AuditStatus {
-				tracker.SetAudit(audit)
-				tracker.updateStatus(t.Context(), tracker.lastAudit.Load(), now)
-				return tracker.GetStatus().AuditStatus
-			}
-			runAudit()
-			audit.Missing = []placement.Mark{placement.GetMark(target.Hash)}
-			require.Equal(t, AuditStatus{RequestedCount: 1, HandoffCount: 1, AuditedVersion: 1}, runAudit())
-			endPresumption(tracker, &audit, &now)
-			for range 2 {
-				require.Equal(t, AuditStatus{RequestedCount: 1, UnavailableCount: 1, AuditedVersion: 1}, runAudit())
-			}
-		})
-	}
+func TestBusyOwnerReportsAMissingBlockAtTheFirstAudit(t *testing.T) {
+	tracker, _ := newHandoffCluster(t)
+	tracker.markBusy(time.Hour)
+	tracker.SetAudit(Audit{CycleEpoch: 1, Version: 1})
+	tracker.updateStatus(t.Context(), tracker.lastAudit.Load(), time.Now())
+	require.Equal(t, AuditStatus{RequestedCount: 1, UnavailableCount: 1, AuditedVersion: 1},
+		auditTarget(t, tracker, 1, time.Now()))
+}
+
+func TestBusyOwnerConfirmsPostponedHandoffsAgainAfterARestart(t *testing.T) {
+	tracker, holders := newHandoffCluster(t)
+	tracker.markBusy(time.Hour)
+	putCopies(target, 1, holders[:3]...)
+	now := time.Now()
+	require.EqualValues(t, 1, auditTarget(t, tracker, 1, now).HandoffCount)
+	_, err := holders[2].store.Delete([]block.Hash{target.Hash}, func(blockstore.Info) bool { return true })
+	require.NoError(t, err)
+	record := tracker.getMap().Record().CloneVT()
+	record.Version, record.RepairVersion = 2, 2
+	tracker.options.Maps.(*testNode).clusterMap.Store(placementtest.NewMap(t, record))
+	tracker.updateStatus(t.Context(), tracker.lastAudit.Load(), now)
+	require.Equal(t, AuditStatus{RequestedCount: 1, AuditedVersion: 1}, tracker.GetStatus().AuditStatus)
+	require.Len(t, holders[0].takeDirty(), 1)
 }
 
 func TestHandoffsAreNotPostponedDuringAnEvacuation(t *testing.T) {
@@ -171,20 +165,23 @@ func TestHandoffsAreNotPostponedDuringAnEvacuation(t *testing.T) {
 	require.True(t, node.mayPostponeHandoffs(placementtest.NewMap(t, cluster.record)))
 }
 
-func TestOnlyAMoveThatRestoresNoCopyWaitsForASlowOwner(t *testing.T) {
-	for holderCount, isMoved := range map[int]bool{2: true, 3: false} {
+// A wait would delay every drain and repair, because a node runs one pass at a time.
+func TestPassDoesNotWaitForASlowOwner(t *testing.T) {
+	for _, holderCount := range []int{2, 3} {
 		cluster := newTestCluster(t, 4)
 		candidates := cluster.getCandidates(target)
-		holder, ctx := candidates[3], t.Context()
+		holder, slowOwners := candidates[3], placement.NewNodeBitmap(candidates[0].options.NodeID)
 		putCopies(target, 1, candidates[4-holderCount:]...)
-		holder.options.SlowNodes.Update(placement.NewNodeBitmap(candidates[0].options.NodeID))
-		if !isMoved {
-			var cancel func()
-			ctx, cancel = context.WithTimeout(ctx, time.Second)
-			t.Cleanup(cancel)
-		}
-		require.Equal(t, isMoved, holder.runPass(ctx, holder.getMap()))
-		require.Equal(t, isMoved, candidates[0].hasMark(placement.GetMark(target.Hash)))
+		holder.options.SlowNodes.Update(slowOwners)
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		t.Cleanup(cancel)
+		go func() {
+			for ctxtime.Sleep(ctx, 100*time.Millisecond) { // The bitmap expires without updates.
+				holder.options.SlowNodes.Update(slowOwners)
+			}
+		}()
+		require.True(t, holder.runPass(ctx, holder.getMap()))
+		cluster.requireCopies(target, 1, candidates[:3]...)
 	}
 }
 

@@ -73,9 +73,6 @@ func (pass *pass) offerAll(ctx context.Context, target recipient, assigned []ass
 		return current.GetStorageNode(target.ID).Down
 	})
 	defer cancel()
-	if confirm && pass.isRebalancing && !pass.isUnreachable(target) {
-		pass.waitForSlowNodes(ctx, target.Node)
-	}
 	for len(assigned) > 0 && !pass.isUnreachable(target) {
 		var count, byteCount int
 		for ; count < len(assigned) && (!confirm || byteCount < maxConfirmBytes); count++ {

@@ -63,8 +63,6 @@ type pass struct {
 	stripes    *coding.Pass
 	// isSpreading is the result of shouldSpreadCopies.
 	isSpreading bool
-	// isRebalancing is set during the rebalancingRound.
-	isRebalancing bool
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -104,7 +102,7 @@ func (pass *pass) run(ctx context.Context, groups map[placement.Group]round) (is
 	defer cancel()
 	isClean = true
 	for current := oneCopyRound; current <= rebalancingRound; current++ {
-		pass.results, pass.isRebalancing = make(map[placement.Group]*groupResult), current == rebalancingRound
+		pass.results = make(map[placement.Group]*groupResult)
 		for group, next := range groups {
 			if next == current {
 				pass.results[group] = new(groupResult)

@@ -78,7 +78,7 @@ type Options struct {
 	Coder    *coding.Coder
 	Pool     *rpc.Pool
 	Throttle *throttle.Throttle
-	// SlowNodes are the last sources of fetches, and delay the moves that restore no copy.
+	// SlowNodes are the last sources of fetches, and their handoffs do not start before the deadline.
 	SlowNodes *placement.SlowNodes
 	// FindGarbage returns those of blocks, which are in hash order, that the
 	// latest complete marks identify as garbage.
