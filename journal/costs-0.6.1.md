@@ -64,7 +64,7 @@ that always keep their processor. The ratios are the rate of 9009b8f7 over that 
 | `git_status` | 1.55, 1.96, 2.27, 2.47, 1.53, 2.48 | 1.17 (0.55 to 2.31) | 1.22 (0.87 to 1.88) | 1.21 (1.02 to 1.43) |
 | `rm_r` | 0.133, 0.282, 0.302, 0.349, 0.338, 0.425 | 1.00 (0.73 to 1.19) | 0.99 (0.79 to 1.19) | 1.05 (0.92 to 1.18) |
 
-No job failed. Every range includes 1, and the suspects cost nothing that this method resolves. The host withheld 68 to 188 CPU seconds
+No job failed. No range lies wholly below 1, so the suspects cost nothing that this method resolves. The host withheld 68 to 188 CPU seconds
 in each round of 36 to 50 s. That and the other three clusters could hide a cost that shows only on idle cores.
 
 ### Smaller scales, alternating
@@ -88,3 +88,22 @@ The rates follow the CPU time that the host withheld, so these runs cannot resol
 | `large-files` `huge_file` | 9,574; 5,922; 10,540; 11,660 | 11,110; 11,540; 6,784; 11,980 |
 | `large-files` `read_4k` | 166, 185, 337, 294 | 272, 286, 213, 254 |
 | `large-files` `first_read` | 55, 63, 141, 125 | 112, 102, 142, 87 |
+
+### Many callers, two builds at the same time
+
+Two clusters ran the same `ops` and `large-files` simultaneously, six times. No job failed. The runs compete for the cores and their phases are not
+synchronized. In the first four rounds one build was far ahead in the first phases, probably because it started earlier: three times 0.6.0, once 9009b8f7.
+
+| | 0.6.0 | 9009b8f7 |
+| --- | --- | --- |
+| `ops` `create` | 5,019; 6,717; 6,966; 4,570; 4,162; 4,355 | 3,474; 4,933; 4,892; 6,423; 4,108; 4,269 |
+| `ops` `create_shared_directory` | 3,434; 4,170; 4,156; 2,957; 2,833; 2,934 | 2,487; 2,959; 2,998; 3,949; 2,705; 2,788 |
+| `ops` `stat`, thousands | 35.9, 65.9, 56.4, 38.3, 32.7, 32.3 | 31.6, 38.6, 38.9, 63.2, 37.4, 32.3 |
+| `ops` `open_read`, thousands | 10.6, 20.5, 21.5, 13.1, 14.5, 12.3 | 13.2, 10.8, 10.5, 19.6, 10.6, 11.7 |
+| `large-files` `one_job_load` | 16.2, 45.7, 51.9, 29.2, 40.4, 41.2 | 16.1, 37.4, 23.0, 42.9, 34.2, 27.2 |
+| `large-files` `shared_load` | 187, 369, 396, 220, 266, 247 | 201, 181, 287, 328, 466, 485 |
+| `large-files` `streams` | 135, 215, 260, 385, 296, 229 | 145, 394, 401, 260, 181, 222 |
+| `large-files` `regions` | 248, 262, 277, 354, 315, 477 | 271, 447, 408, 318, 710, 525 |
+
+In the last two rounds, where the builds ran level, `stat` lost nothing and creates were 1 to 5% slower. A loss of about 5% in `ops`, or 10% in
+`large-files`, is neither shown nor excluded. That needs more alternating runs on a host that withholds no CPU time.
