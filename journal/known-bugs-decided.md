@@ -108,8 +108,8 @@ A caveat in the manual does not by itself close an entry: a wrong answer or a lo
 | K131, K134 | 10,000 cold clients, or waves on a shared machine, time out | No promise | Beyond the planned 2,540 clients; no cause in Vulcan is known for the waves |
 | K132 | Overload lowers the throughput | Open | [overload](overload.md) |
 | K133 | An uninspected `tail -f` stalls | Fixed | `FollowerSeesFirstRemoteAppend`, whose fix needs no inspection: [recovery-2](bugs/recovery-2-follower-gets-estale.md) |
-| K135 to K137, K188 | At full size saves are slow, and the planned rates are not shown | Open | [wave-at-full-size](wave-at-full-size.md), [capacity](capacity.md) |
-| K138, K139 | Reads are slow in a storage outage | Open | [erasure-coding](erasure-coding.md), [stress-9](bugs/stress-9-waiting-reads-block-other-files.md) |
+| K135 to K137, K188 | At full size saves are slow, and the planned rates are not shown | Partly fixed: saves no longer wait repeatedly for a slow node | [wave-at-full-size](wave-at-full-size.md), [capacity](capacity.md) |
+| K138, K139 | Reads are slow in a storage outage | K138 is fixed except for its first 3 s. K139 is open | [coded reads](bugs/coded-reads-beside-paused-nodes.md), [stress-9](bugs/stress-9-waiting-reads-block-other-files.md) |
 | K140 | All writes of a mount wait once its buffer is full in an outage | No promise | Outages cost time: [space](../docs/user/space.md) |
 | K142 | Killed clients delay `seal` | Open | [release-check-0.6.0](release-check-0.6.0.md) |
 | K143 | A very large directory never splits | Open | [item-46](bugs/item-46-large-directory-never-splits.md) |

@@ -2,6 +2,7 @@
 
 With 600 storage nodes and 2,540 mounts, release 0.6.0 has **56 to 61% of the mid-run rate of ten small clusters on the same machines.** Half of the client machines finish
 after 67 to 76 s and the last after 98 to 134 s, against a limit of about 15 s. The longest calls take 18 to 25 s. No job failed and no answer was wrong, in seven runs of about 61,000 jobs.
+[slow-machines-at-full-size.md](slow-machines-at-full-size.md) has the tables after the changes that these leads caused.
 
 ## Questions for separate machines
 
@@ -183,10 +184,3 @@ Saves and reads are 61% of the growth, and leads 1 and 2 concern them. No lead w
 
 Release 0.5.0 did not run, so a regression at this size is not excluded. Nor were there failures, more jobs per mount, or a third run of the baseline. The third and 5 replicas ran once each.
 Exchanging the slowest storage machines for fast ones would have separated lead 1 from the size, but only three of the eight slowest in run 4 had been slow in runs 1 and 2.
-
-## Questions after the changes
-
-1. A rehearsal on 21 machines: does the sampling work with faults, and what do a round trip and a sync cost under the wave's load?
-2. At full size, alternating with release 0.6.0 on the same machines: do slow storage machines still collapse, what is the rate against ten small clusters,
-   and how long is the longest call, also when a metadata machine and two storage machines fail at the peak?
-3. Does a starved metadata machine stop leading, and what does it then cost?
