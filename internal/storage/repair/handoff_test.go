@@ -94,7 +94,9 @@ func TestBusyHolderPostponesAHandoffUntilACandidateRestarts(t *testing.T) {
 	cluster.requireCopies(target, 1, candidates[:3]...)
 }
 
-func TestBusyHolderRestoresTheSpreadWithoutDelay(t *testing.T) {
+// newSharedDomainCluster returns a busy holder of target that is no owner, and shares the failure domain of one.
+func newSharedDomainCluster(t *testing.T) (*testCluster, []*testNode) {
+	t.Helper()
 	cluster := newTestCluster(t, 4)
 	candidates, record := cluster.getCandidates(target), cluster.record.CloneVT()
 	holder := candidates[3]
@@ -106,10 +108,41 @@ func TestBusyHolderRestoresTheSpreadWithoutDelay(t *testing.T) {
 	require.True(t, holder.runOnePass())
 	putCopies(target, 1, candidates[1:]...)
 	holder.markBusy(time.Hour)
+	return cluster, candidates
+}
+
+func TestBusyHolderRestoresTheSpreadWithoutDelay(t *testing.T) {
+	cluster, candidates := newSharedDomainCluster(t)
+	holder := candidates[3]
 	holder.ObserveWrite(targetGroup)
 	require.Len(t, holder.dirtySignal, 1)
 	require.True(t, holder.runOnePass())
 	cluster.requireCopies(target, 1, candidates[:3]...)
+}
+
+func TestMapChangeEndsAPostponedHandoffThatSharesADomain(t *testing.T) {
+	cluster, candidates := newSharedDomainCluster(t)
+	holder := candidates[3]
+	holder.handoffs.addGroup(targetGroup)
+	record := holder.getMap().Record().CloneVT()
+	record.Version, record.RepairVersion = 2, 2
+	cluster.setMap(record, cluster.nodes...)
+	require.True(t, holder.runOnePass())
+	cluster.requireCopies(target, 1, candidates[:3]...)
+}
+
+func TestRequestedCycleEndsThePostponementOfABusyOwner(t *testing.T) {
+	tracker, holders := newHandoffCluster(t)
+	tracker.markBusy(time.Hour)
+	putCopies(target, 1, holders[:3]...)
+	now := time.Now()
+	require.EqualValues(t, 1, auditTarget(t, tracker, 1, now).HandoffCount)
+	require.Empty(t, holders[0].takeDirty())
+	audit := tracker.lastAudit.Load()
+	audit.IsRequested = true
+	tracker.SetAudit(audit)
+	tracker.updateStatus(t.Context(), tracker.lastAudit.Load(), now)
+	require.Len(t, holders[0].takeDirty(), 1)
 }
 
 func TestBusyOwnerRequestsOnlyBlocksThatLackCopies(t *testing.T) {
