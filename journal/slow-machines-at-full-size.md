@@ -9,7 +9,7 @@ collapse. The median job takes 2.5 times its limit, and the longest call 4.8 to 
 | 85% of the small clusters' mid-run rate | 56 to 61% | 83% in both runs | No |
 | No call over 3 s | 19 and 27 s | 4.8 and 13.4 s | No |
 | Saves under 6 s beside storage machines that pause for up to 4.5 s, on one machine | 9 to 21 s | 0.5 to 4.1 s, and once 9.5 s at a load average of 211 | Yes, except at that load |
-| A starved metadata machine stops leading within 10 s, is named, and costs under 10% | It keeps leading | STARVED_RESULT |
+| A starved metadata machine stops leading within 10 s, is named, and costs under 10% | It keeps leading | It is named and replaced after 2.1 to 4.0 s, and costs 12 and 15% | Except the cost |
 | No failed job and no call over 5 s when a metadata machine and two storage machines fail | 29 s | 4.3 s | In one run |
 
 ## Questions for separate machines
@@ -92,6 +92,21 @@ Full-size runs measured them only together. Each entry has what a change gains b
 [costs-0.6.1.md](costs-0.6.1.md) has their cost on one machine. Admission and pacing, which 0.6.0 added, are no regression: a call waited about 0.02 ms for them in set A.
 In B3, users' calls waited 0.37 s per job in the metadata nodes' queues, while a starved node led. The adaptive processor count was not varied.
 
+## A starved metadata machine
+
+aa0e573e ran on 48 other machines: 12 metadata nodes, 120 storage nodes and 240 mounts, with 32 jobs per mount, two at a time. One metadata node was stopped for 210 ms of
+every 300 from the wave's start. Runs with and without that alternated, and no job failed.
+
+| | Without the fault | With it |
+| --- | --- | --- |
+| Thousand jobs per hour | 832; 814 | 803; 727 |
+| Mid-run | 1,518; 1,586 | 1,340; 1,349 |
+| Longest call, s | 1.3; 1.2 | 2.4; 2.1 |
+| Declared impaired after, s | | 2.5; 2.2 |
+
+The node is a twelfth of the metadata capacity, and the seconds before its replacement are about an eighth of this short wave. In the first run a second node was starved by its host.
+At full size the same fault was declared after 2.1 s in A4 and 4.0 s in B2.
+
 ## What stands in the way
 
 1. **A job's 27 mutations did not get faster,** and are 0.75 s of its time in B4. Each needs two round trips, and under load an ICMP echo alone takes 4.7 ms at the median and 20 ms at the
@@ -110,6 +125,12 @@ In B3, users' calls waited 0.37 s per job in the metadata nodes' queues, while a
   The presumption is deleted, and B4 has the same rate without it.
 - In A4 a starved node inherited the dead node's groups, and its load excused its latency for 15 s. Now only one hot shard does.
 
+## Independent checks
+
+Model testers who wrote none of the code recorded 3.0 million operations under 226 faults during the changes, including a rolling upgrade from 0.6.0, and 408,000 under 32 faults at aa0e573e.
+They found one wrong answer, an `mtime`, which is older than these changes and is fixed. These runs had no erasure coding, power loss or clock faults.
+Unexplained: 262 calls timed out in one run of three clusters on six cores, and did not in two repetitions; and one repair fetch had a wrong hash without a disk fault, and was rejected.
+
 ## Not measured
 
-More than one job per mount, release 0.5.0, five replicas without failures, and 0.6.0 with the same failures on these machines.
+At full size: more than one job per mount, release 0.5.0, five replicas without failures, and 0.6.0 with the same failures on these machines.
