@@ -43,7 +43,7 @@ type connection struct {
 // newConnection completes the TLS handshake; wrap is tls.Client or tls.Server.
 // It closes tcpConnection on failure.
 func newConnection(
-	ctx context.Context, tcpConnection *net.TCPConn, wrap func(
+	ctx context.Context, tcpConnection net.Conn, wrap func(
 		net.Conn, *tls.Config,
 	) *tls.Conn, config *tls.Config, clock *hlc.Clock,
 ) (_ *connection, err error) {

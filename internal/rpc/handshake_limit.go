@@ -48,7 +48,7 @@ func (c *acceptedConn) releaseSlot() {
 }
 
 // acceptConnection is newConnection for a server.
-func (s *Server) acceptConnection(tcpConnection *net.TCPConn) (*connection, error) {
+func (s *Server) acceptConnection(tcpConnection net.Conn) (*connection, error) {
 	accepted := &acceptedConn{server: s}
 	defer accepted.releaseSlot()
 	return newConnection(s.ctx, tcpConnection, func(socket net.Conn, config *tls.Config) *tls.Conn {

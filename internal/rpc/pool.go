@@ -28,6 +28,8 @@ const (
 type Pool struct {
 	endpoint *Endpoint
 	sessions tls.ClientSessionCache
+	// dialDirect opens the connections that are not tunnels.
+	dialDirect dialFunction
 	// ctx ends when the pool closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -57,11 +59,16 @@ type route struct {
 }
 
 func newPool(endpoint *Endpoint) *Pool {
-	pool := &Pool{endpoint: endpoint, sessions: tls.NewLRUClientSessionCache(tlsSessionCount)}
+	pool := &Pool{endpoint: endpoint, sessions: tls.NewLRUClientSessionCache(tlsSessionCount), dialDirect: Dial}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.mu.connections = make(map[route][]*clientConnection)
 	go pool.runSweeps()
 	return pool
+}
+
+// SetDialer replaces Dial for the pool's direct connections. It must precede the first call.
+func (p *Pool) SetDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
+	p.dialDirect = dial
 }
 
 // Close fails the calls in flight and all later calls.
@@ -225,7 +232,7 @@ func (p *Pool) runConnection(route route, c *clientConnection) {
 func (p *Pool) dial(route route) (_ *connection, err error) {
 	var tcpConnection net.Conn
 	if route.proxyAddress == "" {
-		tcpConnection, err = Dial(p.ctx, "tcp", route.address)
+		tcpConnection, err = p.dialDirect(p.ctx, "tcp", route.address)
 	} else {
 		tcpConnection, err = p.dialTunnel(route.proxyAddress, route.address)
 	}
@@ -234,7 +241,7 @@ func (p *Pool) dial(route route) (_ *connection, err error) {
 	}
 	config := p.endpoint.tlsConfig.Clone()
 	config.ClientSessionCache = addressSessionCache{p.sessions, route.address}
-	return newConnection(p.ctx, tcpConnection.(*net.TCPConn), tls.Client, config, p.endpoint.Clock)
+	return newConnection(p.ctx, tcpConnection, tls.Client, config, p.endpoint.Clock)
 }
 
 func (p *Pool) removeConnection(route route, connection *clientConnection) {

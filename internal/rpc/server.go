@@ -128,7 +128,7 @@ func (s *Server) Serve(listener net.Listener) {
 			// Descriptors or memory are exhausted until other connections close.
 			slog.Warn("accept failed", "address", listener.Addr().String(), "error", err)
 			time.Sleep(acceptRetryDelay)
-		case !s.startUnlessClosed(func() { s.serveConnection(accepted.(*net.TCPConn)) }):
+		case !s.startUnlessClosed(func() { s.serveConnection(accepted) }):
 			accepted.Close()
 		}
 	}

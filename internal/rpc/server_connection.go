@@ -49,7 +49,7 @@ type serverConnection struct {
 	}
 }
 
-func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
+func (s *Server) serveConnection(tcpConnection net.Conn) {
 	logger := slog.With("remote_address", tcpConnection.RemoteAddr().String())
 	connection, err := s.acceptConnection(tcpConnection)
 	if err != nil {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -43,7 +44,7 @@ type socket struct {
 	isHandshaking bool
 
 	// The reader's state.
-	reader      *socketReader
+	reader      io.Reader
 	expectsBulk bool
 	readBuffer  []byte
 	unread      []byte // the tail of readBuffer
@@ -67,7 +68,11 @@ type socket struct {
 	}
 }
 
-func newSocket(connection *net.TCPConn) (*socket, error) {
+func newSocket(stream net.Conn) (*socket, error) {
+	connection, isTCP := stream.(*net.TCPConn)
+	if !isTCP {
+		return &socket{Conn: stream, raw: absentDescriptor{}, reader: stream, isHandshaking: true}, nil
+	}
 	raw, err := connection.SyscallConn()
 	if err != nil {
 		return nil, err
@@ -103,7 +108,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 }
 
 func (s *socket) readFromKernel(destination []byte) (int, error) {
-	byteCount, err := s.reader.read(destination)
+	byteCount, err := s.reader.Read(destination)
 	if byteCount > 0 && !s.bodyStartTime.IsZero() && time.Since(s.bodyStartTime) >= slowBodyDuration {
 		s.slowBodyReadTime.Store(new(time.Now()))
 	}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -42,7 +43,7 @@ func (r *socketReader) tryRead(descriptor uintptr) (isDone bool) {
 	return r.errno != unix.EAGAIN
 }
 
-func (r *socketReader) read(destination []byte) (int, error) {
+func (r *socketReader) Read(destination []byte) (int, error) {
 	if len(destination) == 0 {
 		return 0, nil
 	}
@@ -80,3 +81,10 @@ func writeAvailable(descriptor uintptr, chunks [][]byte) (writtenBytes int) {
 	}
 	return int(byteCount)
 }
+
+// absentDescriptor is the syscall.RawConn of a connection without a file descriptor.
+type absentDescriptor struct{}
+
+func (absentDescriptor) Control(func(uintptr)) error    { return errors.ErrUnsupported }
+func (absentDescriptor) Read(func(uintptr) bool) error  { return errors.ErrUnsupported }
+func (absentDescriptor) Write(func(uintptr) bool) error { return errors.ErrUnsupported }

@@ -90,7 +90,7 @@ func (c *serverConnection) serveTunnel(h header) error {
 		return c.writeError(c.ctx, h.callID, fserr.New(fserr.Unavailable, "%v", err))
 	}
 	defer target.Close()
-	_, optionErr := newSocket(target.(*net.TCPConn)) // It sets the keepalive and the user timeout.
+	_, optionErr := newSocket(target) // It sets the keepalive and the user timeout.
 	err = errors.Join(optionErr, c.writeFrame(c.ctx, header{kind: frameResponse, callID: h.callID}, nil, nil))
 	if err != nil {
 		return err

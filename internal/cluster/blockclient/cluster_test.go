@@ -156,7 +156,16 @@ type fakeCluster struct {
 }
 
 func newFakeCluster(t *testing.T, nodeCount int, timeout time.Duration) *fakeCluster {
-	c := &fakeCluster{t: t, network: rpctest.NewNetwork(t)}
+	return startFakeCluster(t, rpctest.NewNetwork(t), nodeCount, timeout)
+}
+
+// newSimulatedCluster is newFakeCluster for a test inside synctest.Test.
+func newSimulatedCluster(t *testing.T, nodeCount int, timeout time.Duration) *fakeCluster {
+	return startFakeCluster(t, rpctest.NewSimulatedNetwork(t), nodeCount, timeout)
+}
+
+func startFakeCluster(t *testing.T, network *rpctest.Network, nodeCount int, timeout time.Duration) *fakeCluster {
+	c := &fakeCluster{t: t, network: network}
 	c.publishMap(placementtest.NewRecord(c.startNodes(nodeCount)...))
 	c.cachedMap.Store(c.latestMap.Load())
 	endpoint, _ := c.network.NewEndpoint(pki.RoleClient)

@@ -3,6 +3,7 @@ package blockclient
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,7 @@ import (
 
 // newRackCluster returns a cluster of three racks, each with rackSize consecutive nodes.
 func newRackCluster(t *testing.T, rackSize int, timeout time.Duration) *fakeCluster {
-	cluster := newFakeCluster(t, 3*rackSize, timeout)
+	cluster := newSimulatedCluster(t, 3*rackSize, timeout)
 	record := cluster.record.CloneVT()
 	for index, node := range record.StorageNodes {
 		node.FailureDomain = fmt.Sprint("rack", index/rackSize)
@@ -40,9 +41,11 @@ func (c *fakeCluster) requirePutsInRacks(rackCount int) {
 }
 
 func TestB1CopiesAreInDistinctFailureDomains(t *testing.T) {
-	cluster := newRackCluster(t, 2, 2*time.Second)
-	cluster.nodes[0].endpoint.Close()
-	cluster.requirePutsInRacks(3)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newRackCluster(t, 2, 2*time.Second)
+		cluster.nodes[0].endpoint.Close()
+		cluster.requirePutsInRacks(3)
+	})
 }
 
 func TestB1PutUsesBothRacksThatRemain(t *testing.T) {
@@ -51,30 +54,35 @@ func TestB1PutUsesBothRacksThatRemain(t *testing.T) {
 		"unresponsive": (*fakeNode).pause,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := newRackCluster(t, 4, longTimeout)
-			for _, node := range cluster.nodes[:4] {
-				breakNode(node)
-			}
-			cluster.requirePutsInRacks(2)
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newRackCluster(t, 4, longTimeout)
+				for _, node := range cluster.nodes[:4] {
+					breakNode(node)
+				}
+				cluster.requirePutsInRacks(2)
+			})
 		})
 	}
 }
 
 func TestB1LostRacksDoNotLowerTheNumberOfCopies(t *testing.T) {
-	cluster := newRackCluster(t, 2, shortTimeout)
-	for _, node := range cluster.nodes[:4] {
-		node.endpoint.Close()
-	}
-	data, whole := makeBlock(1, 100)
-	fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.Unavailable)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newRackCluster(t, 2, shortTimeout)
+		for _, node := range cluster.nodes[:4] {
+			node.endpoint.Close()
+		}
+		data, whole := makeBlock(1, 100)
+		fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.Unavailable)
+	})
 }
 
 func TestB1FullRackIsNotLost(t *testing.T) {
-	cluster := newRackCluster(t, 2, 2*time.Second)
-	for _, node := range cluster.nodes[:2] {
-		node.setFault(failWith(fserr.NoSpace))
-	}
-	data, whole := makeBlock(1, 100)
-	fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.NoSpace)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newRackCluster(t, 2, 2*time.Second)
+		for _, node := range cluster.nodes[:2] {
+			node.setFault(failWith(fserr.NoSpace))
+		}
+		data, whole := makeBlock(1, 100)
+		fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.NoSpace)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -55,9 +56,11 @@ func TestCongestionDoesNotMultiplyTransfers(t *testing.T) {
 }
 
 func TestSlowNodesAreNotHedgedWithoutBudget(t *testing.T) {
-	cluster := newFakeCluster(t, 6, longTimeout)
-	cluster.client.hedgeBudget.tokens.SetBurst(0)
-	require.Less(t, cluster.countCongestedAttempts(100), necessaryAttemptCount*9/8)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster(t, 6, longTimeout)
+		cluster.client.hedgeBudget.tokens.SetBurst(0)
+		require.Less(t, cluster.countCongestedAttempts(100), necessaryAttemptCount*9/8)
+	})
 }
 
 // Every call must succeed before minStalledDelay, although the budget for early
@@ -65,36 +68,38 @@ func TestSlowNodesAreNotHedgedWithoutBudget(t *testing.T) {
 func TestCallsPassTwoHungDisksBeforeTheStallDelay(t *testing.T) {
 	for _, name := range []string{"put", "stamp", "get"} {
 		t.Run(name, func(t *testing.T) {
-			cluster := newFakeCluster(t, 6, longTimeout)
-			client := cluster.client
-			client.hedgeBudget.tokens.SetBurst(0)
-			var calls []func() error
-			for seed := range byte(concurrentBlockCount) {
-				data, whole := makeBlock(seed, 100)
-				for _, node := range cluster.nodes {
-					node.update(func() { node.blocks[whole.Hash] = data })
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newSimulatedCluster(t, 6, longTimeout)
+				client := cluster.client
+				client.hedgeBudget.tokens.SetBurst(0)
+				var calls []func() error
+				for seed := range byte(concurrentBlockCount) {
+					data, whole := makeBlock(seed, 100)
+					for _, node := range cluster.nodes {
+						node.update(func() { node.blocks[whole.Hash] = data })
+					}
+					calls = append(calls, map[string]func() error{
+						"put":   func() error { return client.Put(t.Context(), whole.Hash, data, 1) },
+						"stamp": func() error { return client.Stamp(t.Context(), whole.Hash, len(data), 1) },
+						"get":   func() error { _, err := client.Get(t.Context(), whole); return err },
+					}[name])
 				}
-				calls = append(calls, map[string]func() error{
-					"put":   func() error { return client.Put(t.Context(), whole.Hash, data, 1) },
-					"stamp": func() error { return client.Stamp(t.Context(), whole.Hash, len(data), 1) },
-					"get":   func() error { _, err := client.Get(t.Context(), whole); return err },
-				}[name])
-			}
-			cluster.nodes[0].setFault(pauseForever)
-			cluster.nodes[1].setFault(pauseForever)
-			client.options.Timeout = minStalledDelay
-			startTime := time.Now()
-			var running errgroup.Group
-			for _, call := range calls {
-				running.Go(call)
-			}
-			require.NoError(t, running.Wait())
-			t.Logf("the slowest call took %v", time.Since(startTime))
-			if name == "stamp" {
-				for _, node := range cluster.nodes {
-					require.Zero(t, node.getCount.Load(), "a stamp timed out and transferred its block")
+				cluster.nodes[0].setFault(pauseForever)
+				cluster.nodes[1].setFault(pauseForever)
+				client.options.Timeout = minStalledDelay
+				startTime := time.Now()
+				var running errgroup.Group
+				for _, call := range calls {
+					running.Go(call)
 				}
-			}
+				require.NoError(t, running.Wait())
+				t.Logf("the slowest call took %v", time.Since(startTime))
+				if name == "stamp" {
+					for _, node := range cluster.nodes {
+						require.Zero(t, node.getCount.Load(), "a stamp timed out and transferred its block")
+					}
+				}
+			})
 		})
 	}
 }
@@ -132,16 +137,18 @@ func TestOneBrieflyLateAttemptStartsNoProbe(t *testing.T) {
 
 // Nodes that are behind with their handshakes all look paused.
 func TestGetAsksOnlyTheOwnersWhileAllAreUnresponsive(t *testing.T) {
-	cluster := newFakeCluster(t, 10, minStalledDelay-time.Second)
-	_, whole := makeBlock(1, 100)
-	for _, node := range cluster.nodes {
-		node.pause()
-	}
-	_, err := cluster.client.Get(t.Context(), whole)
-	require.Error(t, err)
-	for _, node := range cluster.listCandidates(whole.Hash)[placement.CopyCount:] {
-		require.Zero(t, node.getCount.Load())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster(t, 10, minStalledDelay-time.Second)
+		_, whole := makeBlock(1, 100)
+		for _, node := range cluster.nodes {
+			node.pause()
+		}
+		_, err := cluster.client.Get(t.Context(), whole)
+		require.Error(t, err)
+		for _, node := range cluster.listCandidates(whole.Hash)[placement.CopyCount:] {
+			require.Zero(t, node.getCount.Load())
+		}
+	})
 }
 
 func TestEarlyHedgesAreAShareOfTheCalls(t *testing.T) {

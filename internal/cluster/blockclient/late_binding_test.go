@@ -3,6 +3,7 @@ package blockclient
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,26 +12,28 @@ import (
 )
 
 func TestLargePutSendsNoPayloadToStalledOwners(t *testing.T) {
-	t.Parallel()
-	p := newStalledPut(t, longTimeout)
-	pool, clusterMap := p.client.options.Pool, p.GetMap()
-	for _, node := range clusterMap.GetStorageNodes() {
-		require.NoError(t, pool.PingBulk(t.Context(), node.Address))
-	}
-	data, whole := makeBlock(2, 1<<20)
-	owners, stalled := clusterMap.GetOwners(placement.GetGroup(whole.Hash))[:2], []*proxiedNode{}
-	for _, owner := range owners {
-		index := slices.IndexFunc(p.candidates, func(n *proxiedNode) bool { return n.fakeNode == p.nodes[owner.ID-1] })
-		stalled = append(stalled, p.candidates[index])
-		p.candidates[index].isStalled.Store(true)
-	}
-	require.NoError(t, p.client.Put(t.Context(), whole.Hash, data, 1))
-	require.GreaterOrEqual(t, len(p.listStampedIndexes(whole.Hash, 1)), placement.CopyCount)
-	for index, node := range stalled {
-		node.isStalled.Store(false)
-		require.NoError(t, pool.PingBulk(t.Context(), owners[index].Address)) // It follows what the put has sent.
-		require.Less(t, node.byteCount.Load(), int64(minLateBoundBytes))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		p := newStalledPut(t, longTimeout)
+		pool, clusterMap := p.client.options.Pool, p.GetMap()
+		for _, node := range clusterMap.GetStorageNodes() {
+			require.NoError(t, pool.PingBulk(t.Context(), node.Address))
+		}
+		data, whole := makeBlock(2, 1<<20)
+		owners, stalled := clusterMap.GetOwners(placement.GetGroup(whole.Hash))[:2], []*proxiedNode{}
+		for _, owner := range owners {
+			isOwner := func(n *proxiedNode) bool { return n.fakeNode == p.nodes[owner.ID-1] }
+			index := slices.IndexFunc(p.candidates, isOwner)
+			stalled = append(stalled, p.candidates[index])
+			p.candidates[index].isStalled.Store(true)
+		}
+		require.NoError(t, p.client.Put(t.Context(), whole.Hash, data, 1))
+		require.GreaterOrEqual(t, len(p.listStampedIndexes(whole.Hash, 1)), placement.CopyCount)
+		for index, node := range stalled {
+			node.isStalled.Store(false)
+			require.NoError(t, pool.PingBulk(t.Context(), owners[index].Address)) // It follows what the put has sent.
+			require.Less(t, node.byteCount.Load(), int64(minLateBoundBytes))
+		}
+	})
 }
 
 // newPingingPut returns a large put whose owners have pings in flight that never end.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,41 +18,46 @@ import (
 )
 
 func TestOneFullNodeDoesNotTurnAnOutageIntoNoSpace(t *testing.T) {
-	cluster := newFakeCluster(t, 6, time.Second)
-	cluster.nodes[0].setFault(failWith(fserr.NoSpace))
-	for _, node := range cluster.nodes[2:] {
-		node.endpoint.Close()
-	}
-	data, whole := makeBlock(1, 100)
-	fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.Unavailable)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster(t, 6, time.Second)
+		cluster.nodes[0].setFault(failWith(fserr.NoSpace))
+		for _, node := range cluster.nodes[2:] {
+			node.endpoint.Close()
+		}
+		data, whole := makeBlock(1, 100)
+		fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.Unavailable)
+	})
 }
 
 func TestPutSpansThreeRacksAfterAllConnectionsWereReset(t *testing.T) {
-	const rackSize = 3
-	cluster := newRackCluster(t, rackSize, longTimeout)
-	var hasRecovered atomic.Bool
-	for index, node := range cluster.nodes {
-		node.setFault(func(ctx context.Context) error {
-			if !hasRecovered.Load() {
-				return fserr.New(fserr.Unavailable, "injected")
-			}
-			if index >= rackSize {
-				ctxtime.Sleep(ctx, 200*time.Millisecond)
-			}
-			return ctx.Err()
-		})
-	}
-	// The fault ends between two passes, once every node has failed.
-	cluster.client.options.Maps = refreshObserver{cluster, func() {
-		hasRecovered.Store(!slices.ContainsFunc(cluster.nodes, func(n *fakeNode) bool { return n.putCount.Load() < 3 }))
-	}}
-	data, whole := makeBlock(1, 100)
-	require.NoError(t, cluster.client.Put(t.Context(), whole.Hash, data, 1))
-	racks := make(map[int]bool)
-	for _, index := range cluster.listStampedIndexes(whole.Hash, 1) {
-		racks[index/rackSize] = true
-	}
-	require.Len(t, racks, 3)
+	synctest.Test(t, func(t *testing.T) {
+		const rackSize = 3
+		cluster := newRackCluster(t, rackSize, longTimeout)
+		var hasRecovered atomic.Bool
+		for index, node := range cluster.nodes {
+			node.setFault(func(ctx context.Context) error {
+				if !hasRecovered.Load() {
+					return fserr.New(fserr.Unavailable, "injected")
+				}
+				if index >= rackSize {
+					ctxtime.Sleep(ctx, 200*time.Millisecond)
+				}
+				return ctx.Err()
+			})
+		}
+		// The fault ends between two passes, once every node has failed.
+		cluster.client.options.Maps = refreshObserver{cluster, func() {
+			hasFewPuts := func(n *fakeNode) bool { return n.putCount.Load() < 3 }
+			hasRecovered.Store(!slices.ContainsFunc(cluster.nodes, hasFewPuts))
+		}}
+		data, whole := makeBlock(1, 100)
+		require.NoError(t, cluster.client.Put(t.Context(), whole.Hash, data, 1))
+		racks := make(map[int]bool)
+		for _, index := range cluster.listStampedIndexes(whole.Hash, 1) {
+			racks[index/rackSize] = true
+		}
+		require.Len(t, racks, 3)
+	})
 }
 
 func TestAbsentBlockIsUnavailableWhileANodeThatIsOutMayHaveIt(t *testing.T) {

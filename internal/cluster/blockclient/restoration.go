@@ -106,7 +106,7 @@ func (r *restorer) startRestorations(ctx context.Context) {
 			deadline := time.Now().Add(r.check.client.options.Timeout)
 			err := r.restoreBlock(blockCtx, checked.Range, holders, spares)
 			hasTimedOut := fserr.Is(err, fserr.Unavailable) ||
-				fserr.Is(err, fserr.NoSpace) && time.Now().After(deadline)
+				fserr.Is(err, fserr.NoSpace) && !time.Now().Before(deadline)
 			r.results <- restorationResult{checked, err, hasTimedOut && blockCtx.Err() == nil}
 		}()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -49,79 +50,89 @@ func countCopies(hash block.Hash, nodes ...*fakeNode) (count int) {
 func TestCheckReplacesOnlyTheCopyOfASlowOrFailedNode(t *testing.T) {
 	for name, injected := range map[string]fault{"slow": pauseForever, "failed": failWith(fserr.Unavailable)} {
 		t.Run(name, func(t *testing.T) {
-			cluster := newFakeCluster(t, 4, longTimeout)
-			hash, candidates := cluster.storeCopies(0, 1, 2)
-			candidates[0].setFault(injected)
-			require.True(t, cluster.confirmCopies(block.Range{Hash: hash, BlockLength: 100}))
-			require.Equal(t, []int32{0, 0, 1}, listPutCounts(candidates[1:]...))
-			require.Len(t, cluster.listStampedIndexes(hash, restorationEpoch), 1)
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newSimulatedCluster(t, 4, longTimeout)
+				hash, candidates := cluster.storeCopies(0, 1, 2)
+				candidates[0].setFault(injected)
+				require.True(t, cluster.confirmCopies(block.Range{Hash: hash, BlockLength: 100}))
+				require.Equal(t, []int32{0, 0, 1}, listPutCounts(candidates[1:]...))
+				require.Len(t, cluster.listStampedIndexes(hash, restorationEpoch), 1)
+			})
 		})
 	}
 }
 
 func TestCheckRestoresACachedBlockWithoutAnyHolder(t *testing.T) {
-	cluster := newFakeCluster(t, 6, longTimeout)
-	data, whole := makeBlock(1, 100)
-	_, candidates := cluster.storeCopies(0, 1, 2)
-	for _, node := range candidates[:3] {
-		node.pause()
-	}
-	result, err := cluster.client.ConfirmCopies(t.Context(), CopyRequest{
-		Blocks:          []block.Range{whole},
-		CopyCachedBlock: func(block.Range) []byte { return append(bufpool.Get(len(data))[:0], data...) },
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster(t, 6, longTimeout)
+		data, whole := makeBlock(1, 100)
+		_, candidates := cluster.storeCopies(0, 1, 2)
+		for _, node := range candidates[:3] {
+			node.pause()
+		}
+		result, err := cluster.client.ConfirmCopies(t.Context(), CopyRequest{
+			Blocks:          []block.Range{whole},
+			CopyCachedBlock: func(block.Range) []byte { return append(bufpool.Get(len(data))[:0], data...) },
+		})
+		require.NoError(t, err)
+		require.Equal(t, []bool{true}, result.HasCopies)
+		require.Equal(t, placement.CopyCount, countCopies(whole.Hash, candidates[3:]...))
 	})
-	require.NoError(t, err)
-	require.Equal(t, []bool{true}, result.HasCopies)
-	require.Equal(t, placement.CopyCount, countCopies(whole.Hash, candidates[3:]...))
 }
 
 func TestLateAnswerEndsARestoration(t *testing.T) {
-	cluster := newFakeCluster(t, 4, longTimeout)
-	hash, candidates := cluster.storeCopies(0, 1, 2)
-	putStarted := make(chan struct{})
-	candidates[3].setFault(func(ctx context.Context) error {
-		if candidates[3].putCount.Load() == 0 {
-			return nil
-		}
-		close(putStarted)
-		return pauseForever(ctx)
-	})
-	// This node answers only the check, after the put has started.
-	candidates[0].setFault(func(ctx context.Context) error {
-		if candidates[0].putCount.Load() > 0 {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster(t, 4, longTimeout)
+		hash, candidates := cluster.storeCopies(0, 1, 2)
+		putStarted := make(chan struct{})
+		candidates[3].setFault(func(ctx context.Context) error {
+			if candidates[3].putCount.Load() == 0 {
+				return nil
+			}
+			close(putStarted)
 			return pauseForever(ctx)
-		}
-		<-putStarted
-		return nil
+		})
+		// This node answers only the check, after the put has started.
+		candidates[0].setFault(func(ctx context.Context) error {
+			if candidates[0].putCount.Load() > 0 {
+				return pauseForever(ctx)
+			}
+			<-putStarted
+			return nil
+		})
+		require.True(t, cluster.confirmCopies(block.Range{Hash: hash, BlockLength: 100}))
+		require.Zero(t, countCopies(hash, candidates[3]))
 	})
-	require.True(t, cluster.confirmCopies(block.Range{Hash: hash, BlockLength: 100}))
-	require.Zero(t, countCopies(hash, candidates[3]))
 }
 
 func TestUniformlySlowNodesCauseNoRestoration(t *testing.T) {
-	cluster := newFakeCluster(t, 6, longTimeout)
-	hash, candidates := cluster.storeCopies(0, 1, 2)
-	for index, node := range candidates {
-		delay := 2 * minRestorationDelay
-		if index == 0 {
-			delay *= 2
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster(t, 6, longTimeout)
+		hash, candidates := cluster.storeCopies(0, 1, 2)
+		for index, node := range candidates {
+			delay := 2 * minRestorationDelay
+			if index == 0 {
+				delay *= 2
+			}
+			node.setFault(func(ctx context.Context) error { ctxtime.Sleep(ctx, delay); return nil })
 		}
-		node.setFault(func(ctx context.Context) error { ctxtime.Sleep(ctx, delay); return nil })
-	}
-	require.True(t, cluster.confirmCopies(block.Range{Hash: hash, BlockLength: 100}))
-	require.Equal(t, make([]int32, len(candidates)), listPutCounts(candidates...))
+		require.True(t, cluster.confirmCopies(block.Range{Hash: hash, BlockLength: 100}))
+		require.Equal(t, make([]int32, len(candidates)), listPutCounts(candidates...))
+	})
 }
 
 func TestCheckMakesNoCopyOfACodedBlock(t *testing.T) {
-	data, whole := makeBlock(1, fragment.MinBlockLength)
-	cluster := startStripeCluster(t, version.Format8, whole.Hash, placement.MinSafeSpread-1)
-	result, err := cluster.client.ConfirmCopies(t.Context(), CopyRequest{
-		Blocks:          []block.Range{whole},
-		CopyCachedBlock: func(block.Range) []byte { return append(bufpool.Get(len(data))[:0], data...) },
+	synctest.Test(t, func(t *testing.T) {
+		data, whole := makeBlock(1, fragment.MinBlockLength)
+		cluster := startStripeCluster(t, version.Format8, whole.Hash, placement.MinSafeSpread-1)
+		result, err := cluster.client.ConfirmCopies(t.Context(), CopyRequest{
+			Blocks:          []block.Range{whole},
+			CopyCachedBlock: func(block.Range) []byte { return append(bufpool.Get(len(data))[:0], data...) },
+		})
+		require.NoError(t, err)
+		require.Equal(t, []bool{false}, result.HasCopies)
+		require.Zero(t, countCopies(whole.Hash, cluster.nodes...))
 	})
-	require.NoError(t, err)
-	require.Equal(t, []bool{false}, result.HasCopies)
-	require.Zero(t, countCopies(whole.Hash, cluster.nodes...))
 }
 
 // startThreeDomains returns a cluster with two nodes per failure domain. Those of the first have the returned block.
@@ -136,21 +147,25 @@ func startThreeDomains(t *testing.T, timeout time.Duration) (*fakeCluster, block
 
 // The caller's Stamp would wait for the full domain twice more.
 func TestCheckReportsARestorationThatHasTimedOut(t *testing.T) {
-	cluster, whole := startThreeDomains(t, time.Second)
-	for _, node := range cluster.nodes[4:] {
-		node.setFault(failWith(fserr.NoSpace))
-	}
-	_, err := cluster.client.ConfirmCopies(t.Context(), CopyRequest{Blocks: []block.Range{whole}})
-	require.Error(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		cluster, whole := startThreeDomains(t, time.Second)
+		for _, node := range cluster.nodes[4:] {
+			node.setFault(failWith(fserr.NoSpace))
+		}
+		_, err := cluster.client.ConfirmCopies(t.Context(), CopyRequest{Blocks: []block.Range{whole}})
+		require.Error(t, err)
+	})
 }
 
 // Two copies in one domain count once, so the restoration needs both other domains.
 func TestB1RestorationUsesThreeFailureDomains(t *testing.T) {
-	cluster, whole := startThreeDomains(t, longTimeout)
-	require.True(t, cluster.confirmCopies(whole))
-	for nodes := range slices.Chunk(cluster.nodes, 2) {
-		require.Positive(t, countCopies(whole.Hash, nodes...))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		cluster, whole := startThreeDomains(t, longTimeout)
+		require.True(t, cluster.confirmCopies(whole))
+		for nodes := range slices.Chunk(cluster.nodes, 2) {
+			require.Positive(t, countCopies(whole.Hash, nodes...))
+		}
+	})
 }
 
 func TestB1CheckCountsTwoCopiesInOneDomainOnlyIfAnotherIsLost(t *testing.T) {
@@ -163,37 +178,40 @@ func TestB1CheckCountsTwoCopiesInOneDomainOnlyIfAnotherIsLost(t *testing.T) {
 		"dead rack": {closeNode, 2}, "unresponsive rack": {(*fakeNode).pause, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster, whole := startThreeDomains(t, longTimeout)
-			data, _ := makeBlock(1, 100)
-			cluster.nodes[2].update(func() { cluster.nodes[2].blocks[whole.Hash] = data })
-			lastRack := cluster.nodes[4:]
-			for _, node := range lastRack[:test.brokenCount] {
-				test.breakNode(node)
-			}
-			if test.brokenCount < len(lastRack) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster, whole := startThreeDomains(t, longTimeout)
+				data, _ := makeBlock(1, 100)
+				cluster.nodes[2].update(func() { cluster.nodes[2].blocks[whole.Hash] = data })
+				lastRack := cluster.nodes[4:]
+				for _, node := range lastRack[:test.brokenCount] {
+					test.breakNode(node)
+				}
+				if test.brokenCount < len(lastRack) {
+					require.True(t, cluster.confirmCopies(whole))
+					require.Positive(t, countCopies(whole.Hash, lastRack...))
+					return
+				}
+				closeNode(cluster.nodes[3]) // It could take the copy of a holder that happens to be late.
 				require.True(t, cluster.confirmCopies(whole))
-				require.Positive(t, countCopies(whole.Hash, lastRack...))
-				return
-			}
-			closeNode(cluster.nodes[3]) // It could take the copy of a holder that happens to be late.
-			// A starved client can need more than one checkTimeout for its probes.
-			require.Eventually(t, func() bool { return cluster.confirmCopies(whole) }, longTimeout, time.Millisecond)
-			require.Equal(t, make([]int32, len(cluster.nodes)), listPutCounts(cluster.nodes...))
+				require.Equal(t, make([]int32, len(cluster.nodes)), listPutCounts(cluster.nodes...))
+			})
 		})
 	}
 }
 
 func TestCheckAndStampAskTheNodesOfThePutFirst(t *testing.T) {
-	cluster := newFakeCluster(t, 4, longTimeout)
-	data, whole := makeBlock(1, 100)
-	candidates := cluster.listCandidates(whole.Hash)
-	candidates[0].setFault(failWith(fserr.NoSpace))
-	require.NoError(t, cluster.client.Put(t.Context(), whole.Hash, data, 1))
-	var holders []*fakeNode
-	for _, node := range cluster.client.locations.listExpectedHolders(cluster.GetMap(), whole.Hash) {
-		holders = append(holders, cluster.nodes[node.ID-1])
-	}
-	require.Equal(t, candidates[1:], holders)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster(t, 4, longTimeout)
+		data, whole := makeBlock(1, 100)
+		candidates := cluster.listCandidates(whole.Hash)
+		candidates[0].setFault(failWith(fserr.NoSpace))
+		require.NoError(t, cluster.client.Put(t.Context(), whole.Hash, data, 1))
+		var holders []*fakeNode
+		for _, node := range cluster.client.locations.listExpectedHolders(cluster.GetMap(), whole.Hash) {
+			holders = append(holders, cluster.nodes[node.ID-1])
+		}
+		require.Equal(t, candidates[1:], holders)
+	})
 }
 
 func TestLocationCacheIsBounded(t *testing.T) {
@@ -208,32 +226,36 @@ func TestLocationCacheIsBounded(t *testing.T) {
 
 // Without trials, a stamp could pass the slow node only after minStalledDelay, and would then put three copies.
 func TestStampReplacesOnlyTheCopyOfASlowNode(t *testing.T) {
-	cluster := newFakeCluster(t, 4, longTimeout)
-	cluster.client.trialBudget.SetBurst(0)
-	hash, candidates := cluster.storeCopies(0, 1, 2)
-	candidates[0].setFault(pauseForever)
-	require.NoError(t, cluster.client.Stamp(t.Context(), hash, 100, restorationEpoch))
-	require.Equal(t, []int32{0, 0, 1}, listPutCounts(candidates[1:]...))
-	require.Len(t, cluster.listStampedIndexes(hash, restorationEpoch), placement.CopyCount)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster(t, 4, longTimeout)
+		cluster.client.trialBudget.SetBurst(0)
+		hash, candidates := cluster.storeCopies(0, 1, 2)
+		candidates[0].setFault(pauseForever)
+		require.NoError(t, cluster.client.Stamp(t.Context(), hash, 100, restorationEpoch))
+		require.Equal(t, []int32{0, 0, 1}, listPutCounts(candidates[1:]...))
+		require.Len(t, cluster.listStampedIndexes(hash, restorationEpoch), placement.CopyCount)
+	})
 }
 
 // Otherwise each stamp of a clone would wait for the same machine again.
 func TestCheckRemembersASlowMachineAndThenAsksAllCandidatesFirst(t *testing.T) {
-	cluster := newFakeCluster(t, 4, longTimeout)
-	hash, candidates := cluster.storeCopies(0, 1, 2)
-	owners, now := cluster.GetMap().GetOwners(placement.GetGroup(hash)), time.Now()
-	candidates[0].pause()
-	// This ping never ends, because the server of a fake node would answer a real one.
-	cluster.client.machines.pings[owners[0].ID] = &ping{startTime: now.Add(time.Hour), lateTime: now}
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	countFirstQueries := func() int {
-		cluster.client.locations.recordHolders(cluster.GetMap(), hash, owners)
-		check := cluster.client.newCopyCheck([]block.Range{{Hash: hash}}, 0)
-		check.askNodes(ended, check.takeFirstNodes)
-		return len(check.queries)
-	}
-	require.Equal(t, placement.CopyCount, countFirstQueries())
-	require.True(t, cluster.confirmCopies(block.Range{Hash: hash, BlockLength: 100}))
-	require.Equal(t, len(candidates), countFirstQueries())
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster(t, 4, longTimeout)
+		hash, candidates := cluster.storeCopies(0, 1, 2)
+		owners, now := cluster.GetMap().GetOwners(placement.GetGroup(hash)), time.Now()
+		candidates[0].pause()
+		// This ping never ends, because the server of a fake node would answer a real one.
+		cluster.client.machines.pings[owners[0].ID] = &ping{startTime: now.Add(time.Hour), lateTime: now}
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		countFirstQueries := func() int {
+			cluster.client.locations.recordHolders(cluster.GetMap(), hash, owners)
+			check := cluster.client.newCopyCheck([]block.Range{{Hash: hash}}, 0)
+			check.askNodes(ended, check.takeFirstNodes)
+			return len(check.queries)
+		}
+		require.Equal(t, placement.CopyCount, countFirstQueries())
+		require.True(t, cluster.confirmCopies(block.Range{Hash: hash, BlockLength: 100}))
+		require.Equal(t, len(candidates), countFirstQueries())
+	})
 }

@@ -3,9 +3,9 @@ package blockclient
 import (
 	"context"
 	"io"
-	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,9 +13,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
+	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 )
 
-// proxiedNode is a fake node behind a TCP proxy, which forwards no bytes while isStalled is set.
+// proxiedNode is a fake node behind a proxy, which forwards no bytes while isStalled is set.
 type proxiedNode struct {
 	*fakeNode
 	isStalled atomic.Bool
@@ -37,13 +38,11 @@ func (n *proxiedNode) forwardBytes(ctx context.Context, destination io.WriteClos
 	}
 }
 
-func (n *proxiedNode) startProxy(t *testing.T, nodeAddress string) (proxyAddress string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
+func (n *proxiedNode) startProxy(t *testing.T, network *rpctest.Network, nodeAddress string) (proxyAddress string) {
+	listener := network.Listen("127.0.0.1:0")
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			if server, err := net.Dial("tcp", nodeAddress); err == nil {
+			if server, err := network.Dial(t.Context(), "tcp", nodeAddress); err == nil {
 				go n.forwardBytes(t.Context(), server, client)
 				go n.forwardBytes(t.Context(), client, server)
 			}
@@ -52,7 +51,7 @@ func (n *proxiedNode) startProxy(t *testing.T, nodeAddress string) (proxyAddress
 	return listener.Addr().String()
 }
 
-// stalledPut is one put to a cluster whose links can stall. It has no budget for early hedges.
+// stalledPut is one put to a simulated cluster whose links can stall. It has no budget for early hedges.
 type stalledPut struct {
 	*fakeCluster
 	candidates []*proxiedNode
@@ -60,13 +59,13 @@ type stalledPut struct {
 }
 
 func newStalledPut(t *testing.T, timeout time.Duration) *stalledPut {
-	p := &stalledPut{fakeCluster: newFakeCluster(t, placement.CandidateCount, timeout)}
+	p := &stalledPut{fakeCluster: newSimulatedCluster(t, placement.CandidateCount, timeout)}
 	p.client.hedgeBudget.tokens.SetBurst(0)
 	proxies := make(map[*fakeNode]*proxiedNode)
 	var addresses []string
 	for index, node := range p.nodes {
 		proxies[node] = &proxiedNode{fakeNode: node}
-		addresses = append(addresses, proxies[node].startProxy(t, p.record.StorageNodes[index].Address))
+		addresses = append(addresses, proxies[node].startProxy(t, p.network, p.record.StorageNodes[index].Address))
 	}
 	p.publishMap(placementtest.NewRecord(addresses...))
 	p.cachedMap.Store(p.latestMap.Load())
@@ -90,13 +89,13 @@ func stallLinks(duration time.Duration, nodes ...*proxiedNode) {
 
 // requirePutsSucceed runs one put under each named combination of faults.
 func requirePutsSucceed(t *testing.T, timeout time.Duration, cases map[string]func(*stalledPut)) {
-	t.Parallel()
 	for name, injectFaults := range cases {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			put := newStalledPut(t, timeout)
-			injectFaults(put)
-			require.NoError(t, put.run())
+			synctest.Test(t, func(t *testing.T) {
+				put := newStalledPut(t, timeout)
+				injectFaults(put)
+				require.NoError(t, put.run())
+			})
 		})
 	}
 }
@@ -138,13 +137,14 @@ func TestPutUsesSparesBeforeTheUnacknowledgedDelay(t *testing.T) {
 }
 
 func TestPutIsNotHedgedWhileNoCandidateResponds(t *testing.T) {
-	t.Parallel()
-	put := newStalledPut(t, minStalledDelay)
-	for _, node := range put.candidates {
-		node.pause()
-	}
-	require.Error(t, put.run())
-	for _, node := range put.candidates[placement.CopyCount:] {
-		require.Zero(t, node.putCount.Load())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		put := newStalledPut(t, minStalledDelay)
+		for _, node := range put.candidates {
+			node.pause()
+		}
+		require.Error(t, put.run())
+		for _, node := range put.candidates[placement.CopyCount:] {
+			require.Zero(t, node.putCount.Load())
+		}
+	})
 }

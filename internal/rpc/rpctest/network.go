@@ -2,6 +2,7 @@
 package rpctest
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -19,6 +20,8 @@ type Network struct {
 
 	t             testing.TB
 	endpointCount atomic.Int32
+	// pipes is nil unless the network is simulated.
+	pipes *pipeNetwork
 }
 
 // NewNetwork returns a network with a new certificate authority.
@@ -42,14 +45,28 @@ func (n *Network) NewIdleEndpoint(principal pki.Principal) *rpc.Endpoint {
 	identity, err := n.Authority.IssueIdentity(principal)
 	require.NoError(n.t, err)
 	endpoint := rpc.NewEndpoint(identity)
+	endpoint.Pool.SetDialer(n.Dial)
 	n.t.Cleanup(endpoint.Close)
 	return endpoint
 }
 
-// Listen returns a TCP listener on address.
-func (n *Network) Listen(address string) net.Listener {
-	listener, err := net.Listen("tcp", address)
-	require.NoError(n.t, err)
+// Listen returns a TCP listener on address. A simulated network chooses the address itself.
+func (n *Network) Listen(address string) (listener net.Listener) {
+	if n.pipes != nil {
+		listener = n.pipes.addListener()
+	} else {
+		var err error
+		listener, err = net.Listen("tcp", address)
+		require.NoError(n.t, err)
+	}
 	n.t.Cleanup(func() { listener.Close() })
 	return listener
+}
+
+// Dial connects to the address of a listener.
+func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if n.pipes != nil {
+		return n.pipes.dial(ctx, network, address)
+	}
+	return rpc.Dial(ctx, network, address)
 }
