@@ -12,6 +12,17 @@
   the other series unmarked at an adoption: its repetition would take the next one. Labelling a deleted directory with `Series.Path`, which was
   the first attempt, and brought the bug back through a push of the new path.
 - **Cost.** One field in a root. Snapshots of renamed directories, and of a lost cluster's deleted ones, stay until `mirror delete`. A directory that
-  is renamed and deleted between two pushes still counts as deleted at its old path.
+  is renamed and deleted between two pushes needed the second fix, below.
 - **Test.** `TestMirrorKeepsArchiveAfterDeletionOfItsDirectory`, `TestMirrorAdoptsOnlyTheRestoredDirectory`,
   `TestMirrorRestoresPresentDirectoryWithOlderSnapshot`
+
+## A directory that was renamed and deleted between two pushes
+
+- **Cause.** Neither the series nor the target had the later path, so the directory counted as deleted at the pushed one.
+- **Fix.** A push asks history where a deleted directory was last (`history.FindLastPath`), and records that path with `is_deleted_at_path`.
+  `--keep` expires a deleted directory's roots only with that flag. This also fixes [late-1](late-1-push-lists-archive-at-former-path.md).
+- **Rejected.** Never expiring a deleted directory, which lets the target of a directory that is recreated daily grow for ever. Expiring when
+  history has no answer: deleting a large archive is what makes a full cluster discard history.
+- **Cost.** One optional field in a root, and one listing of the parent's history for each deleted directory. Snapshots stay until `mirror delete`
+  if that history has expired, and after `mv /ref /ref.old; rm -r /ref.old`. Older commands still expire them.
+- **Test.** `TestMirrorExpiresOnlyDirectoriesThatWereDeletedAtThePushedPath`

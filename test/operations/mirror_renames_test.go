@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/mirror"
 )
@@ -90,4 +91,67 @@ func TestMirrorRestoresPresentDirectoryWithOlderSnapshot(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestMirrorExpiresOnlyDirectoriesThatWereDeletedAtThePushedPath(t *testing.T) {
+	f, ctx := startMirrorFixture(t), t.Context()
+	archive := func(path string) {
+		require.NoError(t, f.files.Rename(ctx, "/data", path))
+		require.NoError(t, f.files.RemoveAll(ctx, path))
+	}
+	f.pushNewFile("deleted")
+	require.NoError(t, f.files.RemoveAll(ctx, "/data"))
+	archivedDigest := f.pushNewFile("archived")
+	require.NoError(t, f.files.Mkdir(ctx, "/old", 0o755))
+	archive("/old/2025")
+	require.NoError(t, f.files.RemoveAll(ctx, "/old"))
+	f.pushNewFile("pushed")
+	f.requireRestoredDigest(archivedDigest, "--path", "/old/2025")
+
+	require.NoError(t, f.files.Rename(ctx, "/data", "/2026"))
+	require.NoError(t, f.files.WriteFile(ctx, "/2026/late", nil, 0o644))
+	lateDigest := f.createSnapshot("/2026", "late")
+	require.NoError(t, f.files.RemoveAll(ctx, "/2026"))
+	f.requireMirror("push", "/2026", "TARGET")
+	f.requireRestoredDigest(lateDigest, "--path", "/2026")
+
+	f.pushNewFile("untraceable")
+	archive("/2027")
+	require.NoError(t, f.files.Close())
+	f.collectGarbage("--retention", "0s")
+	f.files = f.Connect(t)
+	for _, name := range []string{"monday", "tuesday"} {
+		f.pushNewFile(name, "--keep", "1")
+		require.Equal(t, []string{"archived", "pushed", "late", "untraceable", name}, f.listMirroredNames())
+	}
+}
+
+func TestMirrorKeepsDirectoryWhoseInodeNumberIsReusedAfterARestore(t *testing.T) {
+	f, ctx := startMirrorFixture(t), t.Context()
+	createRun := func(path string) (digest string, inode uint64) {
+		writeFiles(t, f.files, path, 1)
+		digest = f.createSnapshot(path, "final")
+		f.requireMirror("push", path, "TARGET", "--keep", "1")
+		info, err := f.files.Stat(ctx, path)
+		require.NoError(t, err)
+		return digest, info.Sys().(*client.Attributes).Inode
+	}
+	f.pushNewFile("monday")
+	require.NoError(t, f.files.MkdirAll(ctx, "/lab/runs", 0o755))
+	backupPath, _ := f.createBackup()
+	f.pushNewFile("tuesday", "--keep", "1")
+	lostDigest, lostInode := createRun("/lab/runs/lost")
+	require.NoError(t, f.files.Close())
+	f.replaceMetadataNodes()
+	f.RequireCommand("backup", "restore", backupPath)
+	f.StartStoppedNodes()
+	f.files = f.Connect(t)
+
+	_, inode := createRun("/lab/runs/new")
+	require.Equal(t, lostInode, inode)
+	f.requireRestoredDigest(lostDigest, "--path", "/lab/runs/lost")
+	recreatedDigest, _ := createRun("/lab/runs/lost")
+	f.requireRestoredDigest(recreatedDigest, "--path", "/lab/runs/lost")
+	f.pushNewFile("wednesday", "--keep", "1")
+	require.Equal(t, []string{"final", "final", "final", "wednesday"}, f.listMirroredNames())
 }

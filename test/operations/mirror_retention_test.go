@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -216,4 +217,34 @@ func TestMirrorRestoreSkipsOnlyEntriesWithDamagedBlocks(t *testing.T) {
 		require.NoError(t, f.files.RemoveAll(ctx, path))
 	}
 	require.Equal(t, f.computeDigest("/data"), f.computeDigest("/copy"))
+}
+
+// fullTarget refuses records until one is deleted.
+type fullTarget struct {
+	mirror.Target
+	hasSpace bool
+}
+
+func (f *fullTarget) PutRecord(ctx context.Context, name string, data []byte) error {
+	if !f.hasSpace {
+		return syscall.ENOSPC
+	}
+	return f.Target.PutRecord(ctx, name, data)
+}
+
+func (f *fullTarget) DeleteRecord(ctx context.Context, name string) error {
+	data, _ := f.GetRecord(ctx, name)
+	f.hasSpace = f.hasSpace || len(data) > 0
+	return f.Target.DeleteRecord(ctx, name)
+}
+
+func TestMirrorDeletesSnapshotsAtAFullTarget(t *testing.T) {
+	f := startMirrorFixture(t)
+	for _, name := range []string{"monday", "tuesday"} {
+		f.pushNewFile(name)
+		_, err := mirror.DeleteSnapshots(t.Context(), &fullTarget{Target: f.openTarget()}, "", []string{name})
+		require.NoError(t, err)
+		require.Empty(t, f.listMirroredNames())
+		f.RequireCommand("snapshot", "delete", "/data", name)
+	}
 }

@@ -236,12 +236,13 @@ func TestDamagedMirrorFailsVerifyAndRestoreUntilItIsRepaired(t *testing.T) {
 	digest := f.createSnapshot("/data", "s")
 	f.requireMirror("push", "/data", "TARGET")
 	damages := []func(path string) error{os.Remove, func(path string) error { return os.Truncate(path, 60) }}
+	const reserveBytes = 256 << 10 // No snapshot needs that record.
 	damageCount := 0
 	require.NoError(t, filepath.WalkDir(f.options.Location, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || filepath.Dir(path) == f.options.Location {
 			return err
 		}
-		if info, err := entry.Info(); err != nil || info.Size() == confirmationBytes {
+		if info, err := entry.Info(); err != nil || info.Size() == confirmationBytes || info.Size() > reserveBytes {
 			return err
 		}
 		for _, damage := range damages {

@@ -8,8 +8,10 @@ import (
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/history"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/treeclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
@@ -24,16 +26,22 @@ func NewPush(ctx context.Context, cluster *client.Client, directory string) (Pus
 		ClusterID: core.Control.GetMap().Record().GetClusterId(), Path: path.Join("/", directory),
 		Store: store, Blocks: snapshottree.ClusterReader{Blocks: core.Blocks},
 	}
-	push.findSeriesPath = func(ctx context.Context, directory uint64) (string, error) {
+	push.restoredNs = core.Control.GetMap().Record().GetRestoredNs()
+	push.findSeriesPath = func(ctx context.Context, directory uint64) (string, bool, error) {
 		series, err := store.ReadSeries(ctx, directory)
 		if err != nil {
-			return "", err
+			return "", false, err
 		}
 		located, err := store.LocateSeries(ctx, clientcore.GetTree(cluster), series)
-		if located.IsDeleted {
-			return push.Path, err // series.Path may be older than the path at the target.
+		if err != nil || !located.IsDeleted {
+			return located.PresentPath, false, err
 		}
-		return located.PresentPath, err
+		// series.Path is only that of the last snapshot.
+		deletionPath, err := history.FindLastPath(ctx, clientcore.GetTree(cluster).AsRoot(), ids.Inode(directory))
+		if errors.Is(err, history.ErrHistoryIncomplete) {
+			return "", true, nil
+		}
+		return deletionPath, true, err
 	}
 	// The shard accepts the record of a push only from an administrator.
 	present, deleted, err := store.FindSeries(ctx, clientcore.GetTree(cluster).AsRoot(), directory)

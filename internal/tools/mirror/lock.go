@@ -28,6 +28,9 @@ const (
 	// pendingDeletionPrefix and a Unix time in milliseconds name an empty record. Until that time, the target may
 	// execute a request of a deletion that has released its lock.
 	pendingDeletionPrefix = "pending-deletion-"
+	// reserveName is a record of reserveBytes. A deletion removes it if the target has no space for its lock.
+	reserveName  = "reserve"
+	reserveBytes = 256 << 10
 )
 
 // ErrLocked means that another process uses the target.
@@ -81,7 +84,12 @@ func runLocked(ctx context.Context, target Target, prefix string, run func(locke
 		defer cancel()
 		err = cmp.Or(err, releaseLock(ctx, target, locked.lockName, target.GetDeletionDeadline()))
 	}()
-	if err := target.PutRecord(ctx, locked.lockName, encoded); err != nil {
+	err = target.PutRecord(ctx, locked.lockName, encoded)
+	// Each kind of target has its own error for lack of space.
+	if err != nil && prefix == exclusiveLockPrefix && target.DeleteRecord(ctx, reserveName) == nil {
+		err = target.PutRecord(ctx, locked.lockName, encoded)
+	}
+	if err != nil {
 		return err
 	}
 	names, err := listRecords(ctx, locked, lockPrefix)
@@ -98,6 +106,14 @@ func runLocked(ctx context.Context, target Target, prefix string, run func(locke
 		}
 	}
 	return run(locked)
+}
+
+// createReserve precedes the blocks of a push, which can fill the target.
+func createReserve(ctx context.Context, target Target) error {
+	if names, err := listRecords(ctx, target, reserveName); err != nil || len(names) > 0 {
+		return err
+	}
+	return target.PutRecord(ctx, reserveName, make([]byte, reserveBytes))
 }
 
 // releaseLock deletes a lock whose holder's deletions can take effect until deletionDeadline.

@@ -23,6 +23,14 @@ func (p *pusher) listOwnRoots(roots []Root) []Root {
 	})
 }
 
+// listExpirableRoots is listOwnRoots without the deleted directories that may have been renamed first. Their roots can
+// be the only copy of an archive.
+func (p *pusher) listExpirableRoots(roots []Root) []Root {
+	return slices.DeleteFunc(p.listOwnRoots(roots), func(root Root) bool {
+		return root.Series != p.presentDirectory && !root.IsDeletedAtPath
+	})
+}
+
 // listSeriesRoots returns those of roots that this cluster has pushed for directory.
 func (p *pusher) listSeriesRoots(roots []Root, directory uint64) []Root {
 	return slices.DeleteFunc(slices.Clone(roots), func(root Root) bool {
@@ -32,23 +40,87 @@ func (p *pusher) listSeriesRoots(roots []Root, directory uint64) []Root {
 
 // relabelRoot changes both the target and root. Callers change the newest root of a series last, because ListRoots
 // applies its values to the others.
-func (p *pusher) relabelRoot(ctx context.Context, root Root, path string, isSuperseded bool) error {
-	if string(root.Path) == path && root.IsSuperseded == isSuperseded {
+func (p *pusher) relabelRoot(ctx context.Context, root Root, label seriesLabel) error {
+	if root.getLabel() == label {
 		return nil
 	}
-	root.Path, root.IsSuperseded = []byte(path), isSuperseded
+	root.setLabel(label)
 	return putRoot(ctx, p.Target, root)
 }
 
-// updateOwnership records p.Path in the roots of the directory that is there, and this cluster in the adopted
-// ones. It changes both the target and roots.
+// updateLabel returns label with what the cluster knows of directory.
+func (p *pusher) updateLabel(ctx context.Context, directory uint64, label seriesLabel) (seriesLabel, error) {
+	if directory == p.presentDirectory {
+		return seriesLabel{path: p.Path}, nil
+	} else if label.isDeletedAtPath {
+		return label, nil
+	}
+	path, isDeleted, err := p.findSeriesPath(ctx, directory)
+	if path != "" {
+		label.path, label.isDeletedAtPath = path, isDeleted
+	}
+	return label, err
+}
+
+// relabelSeries updates the label of the roots of directory. isSuperseded can only add that mark.
+func (p *pusher) relabelSeries(ctx context.Context, roots []Root, directory uint64, isSuperseded bool) error {
+	if roots = p.listSeriesRoots(roots, directory); len(roots) == 0 {
+		return nil
+	}
+	label, err := p.updateLabel(ctx, directory, roots[len(roots)-1].getLabel())
+	label.isSuperseded = label.isSuperseded || isSuperseded
+	for index := 0; err == nil && index < len(roots); index++ {
+		err = p.relabelRoot(ctx, roots[index], label)
+	}
+	return err
+}
+
+// listFormerDirectories returns the series that this cluster has pushed from p.Path, except the present one.
+func (p *pusher) listFormerDirectories(roots []Root) (directories []uint64) {
+	for _, root := range roots {
+		if root.Err == nil && root.ClusterId == p.ClusterID && string(root.Path) == p.Path &&
+			root.Series != p.presentDirectory && !slices.Contains(directories, root.Series) {
+			directories = append(directories, root.Series)
+		}
+	}
+	return directories
+}
+
+// updateOwnership records in the roots of p.Series where their directory is or was deleted, and this cluster in the
+// adopted ones. It changes both the target and roots.
 func (p *pusher) updateOwnership(ctx context.Context, roots []Root) (adoptedCount int, _ error) {
-	for _, root := range p.listSeriesRoots(roots, p.presentDirectory) {
-		if err := p.relabelRoot(ctx, root, p.Path, false); err != nil {
+	for _, series := range p.Series {
+		if err := p.detachLostRoots(ctx, roots, series); err != nil {
+			return 0, err
+		}
+		if err := p.relabelSeries(ctx, roots, series.Directory, false); err != nil {
 			return 0, err
 		}
 	}
 	return p.adoptRoots(ctx, roots)
+}
+
+// detachLostRoots moves the roots with the inode number of series to a series of their own, unless that directory
+// is known to be older than the newest of them. A restored cluster reuses the inode numbers that its backup lacks.
+func (p *pusher) detachLostRoots(ctx context.Context, roots []Root, series *snapshotpb.Series) error {
+	if roots = p.listSeriesRoots(roots, series.Directory); len(roots) == 0 {
+		return nil
+	}
+	newestTimeNs := roots[len(roots)-1].Snapshot.TimeNs
+	if newestTimeNs >= p.restoredNs || series.Directory == uint64(newestTimeNs) ||
+		len(series.Snapshots) > 0 && series.Snapshots[0].TimeNs <= newestTimeNs ||
+		slices.ContainsFunc(series.Mirrors, func(record *snapshotpb.Mirror) bool {
+			return record.PushedTimeNs > 0 && record.PushedTimeNs <= newestTimeNs
+		}) {
+		return nil
+	}
+	for _, root := range roots {
+		root.Series = uint64(newestTimeNs) // It exceeds every inode number, and a repetition selects it again.
+		if err := putRoot(ctx, p.Target, root); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // adoptRoots takes only the series that a restore of p.Path selects. The others may be the only copies of renamed
@@ -72,12 +144,12 @@ func (p *pusher) adoptRoots(ctx context.Context, roots []Root) (adoptedCount int
 	for _, root := range candidates {
 		if root.Series == newestRoots[0].Series {
 			adopted = append(adopted, root)
-		} else if err := p.relabelRoot(ctx, root, p.Path, true); err != nil {
+		} else if err := p.relabelRoot(ctx, root, seriesLabel{path: p.Path, isSuperseded: true}); err != nil {
 			return 0, err
 		}
 	}
 	for _, root := range adopted {
-		root.ClusterId, root.Series = p.ClusterID, p.presentDirectory
+		root.ClusterId, root.Series, root.IsDeletedAtPath = p.ClusterID, p.presentDirectory, false
 		if err := putRoot(ctx, p.Target, root); err != nil {
 			return 0, err
 		}
@@ -88,20 +160,17 @@ func (p *pusher) adoptRoots(ctx context.Context, roots []Root) (adoptedCount int
 // supersedeRoots marks the roots that this cluster has pushed from p.Path for other directories than the present
 // one, and gives those of a renamed directory its present path.
 func (p *pusher) supersedeRoots(ctx context.Context, roots []Root) error {
-	paths := make(map[uint64]string)
-	for _, root := range roots {
-		if root.Err != nil || root.ClusterId != p.ClusterID || string(root.Path) != p.Path ||
-			root.Series == p.presentDirectory {
-			continue
+	for _, directory := range p.listFormerDirectories(roots) {
+		series, err := p.Store.ReadSeries(ctx, directory)
+		if err == nil {
+			err = p.detachLostRoots(ctx, roots, series)
 		}
-		if paths[root.Series] == "" {
-			path, err := p.findSeriesPath(ctx, root.Series)
-			if err != nil {
-				return err
-			}
-			paths[root.Series] = path
+		if err != nil {
+			return err
 		}
-		if err := p.relabelRoot(ctx, root, paths[root.Series], true); err != nil {
+	}
+	for _, directory := range p.listFormerDirectories(roots) {
+		if err := p.relabelSeries(ctx, roots, directory, true); err != nil {
 			return err
 		}
 	}

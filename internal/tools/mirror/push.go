@@ -51,8 +51,10 @@ type Push struct {
 	directoryErr error
 	// presentDirectory is the inode at Path, or 0.
 	presentDirectory uint64
-	// findSeriesPath returns the present path of a directory, or Path if it is deleted.
-	findSeriesPath func(ctx context.Context, directory uint64) (string, error)
+	// findSeriesPath returns the path that a directory has, or at which it was deleted, or "" if that is unknown.
+	findSeriesPath func(ctx context.Context, directory uint64) (path string, isDeleted bool, _ error)
+	// restoredNs is the time at which the cluster was last restored from a backup, or 0.
+	restoredNs int64
 }
 
 // PushResult counts what a push sent and deleted.
@@ -84,8 +86,12 @@ func PushSnapshots(ctx context.Context, push Push) (result PushResult, err error
 		if err != nil {
 			return err
 		}
+		selected, err := p.listSelectedSnapshots(ctx, roots)
+		if err != nil {
+			return err
+		}
 		var sent []Root
-		for _, root := range p.listSelectedSnapshots(roots) {
+		for _, root := range selected {
 			isSent, err := p.pushSnapshot(ctx, root, roots)
 			if err != nil {
 				return fmt.Errorf("push snapshot %q of %s: %w", root.Snapshot.Name, p.Path, err)
@@ -110,20 +116,23 @@ func PushSnapshots(ctx context.Context, push Push) (result PushResult, err error
 }
 
 // listSelectedSnapshots returns the snapshots that the target should have, given those that it has, newest first.
-func (p *pusher) listSelectedSnapshots(recorded []Root) (roots []Root) {
+func (p *pusher) listSelectedSnapshots(ctx context.Context, recorded []Root) (roots []Root, err error) {
 	for _, series := range p.Series {
-		path, isSuperseded, minID := p.Path, false, ""
+		label, minID := seriesLabel{path: p.Path}, ""
 		if known := p.listSeriesRoots(recorded, series.Directory); len(known) > 0 {
-			if path, isSuperseded = string(known[0].Path), known[0].IsSuperseded; path != p.Path {
+			if label = known[0].getLabel(); label.path != p.Path {
 				minID = known[0].ID // The pushes of that path have expired the older ones.
 			}
+		} else if label, err = p.updateLabel(ctx, series.Directory, label); err != nil {
+			return nil, err
 		}
 		for _, snapshot := range series.Snapshots {
 			if id := makeRootID(series.Directory, snapshot); id >= minID {
-				roots = append(roots, Root{ID: id, MirrorRoot: &snapshotpb.MirrorRoot{
-					ClusterId: p.ClusterID, Series: series.Directory, Path: []byte(path), Snapshot: snapshot,
-					IsSuperseded: isSuperseded,
-				}})
+				root := Root{ID: id, MirrorRoot: &snapshotpb.MirrorRoot{
+					ClusterId: p.ClusterID, Series: series.Directory, Snapshot: snapshot,
+				}}
+				root.setLabel(label)
+				roots = append(roots, root)
 			}
 		}
 	}
@@ -134,7 +143,7 @@ func (p *pusher) listSelectedSnapshots(recorded []Root) (roots []Root) {
 	return slices.DeleteFunc(roots, func(root Root) bool {
 		_, isExpired := slices.BinarySearchFunc(expired, root, compareRoots)
 		return isExpired
-	})
+	}), nil
 }
 
 // pushSnapshot skips a snapshot that is among recorded, or that is deleted meanwhile.
@@ -189,6 +198,9 @@ func (p *pusher) sendTree(ctx context.Context, root Root, recorded []Root) error
 		return p.transferBlocks(ctx, p.base, root, p.sendBlock)
 	}
 	if err := waitForPendingDeletions(ctx, p.Target, p.ReportWait); err != nil {
+		return err
+	}
+	if err := createReserve(ctx, p.Target); err != nil {
 		return err
 	}
 	var recordedBase *snapshotpb.Entry

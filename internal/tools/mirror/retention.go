@@ -30,12 +30,12 @@ func (p *pusher) listExpiredRoots(own []Root) []Root {
 // deleteExpiredRoots keeps the p.RetainedCount newest snapshots of p.Series.
 func (p *pusher) deleteExpiredRoots(ctx context.Context) (result DeleteResult, _ error) {
 	roots, err := ListRoots(ctx, p.Target)
-	if err != nil || len(p.listExpiredRoots(p.listOwnRoots(roots))) == 0 {
+	if err != nil || len(p.listExpiredRoots(p.listExpirableRoots(roots))) == 0 {
 		return result, err
 	}
 	err = runLocked(ctx, p.Target, exclusiveLockPrefix, func(locked Target) error {
 		roots, err := ListRoots(ctx, locked)
-		own := p.listOwnRoots(roots)
+		own := p.listExpirableRoots(roots)
 		expired := p.listExpiredRoots(own)
 		if err != nil || len(expired) == 0 {
 			return err

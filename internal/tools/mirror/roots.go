@@ -56,12 +56,26 @@ type Target interface {
 type Root struct {
 	// ID is the name of its record. IDs sort by the time of the snapshot.
 	ID string
-	// MirrorRoot is nil if Err is set. Its Path and IsSuperseded are those of the newest root of its series.
+	// MirrorRoot is nil if Err is set. Its label is that of the newest root of its series.
 	*snapshotpb.MirrorRoot
 	// Err is the reason for which the record cannot be read.
 	Err error
 
 	isConfirmed bool
+}
+
+// seriesLabel has the fields of a MirrorRoot that describe its directory.
+type seriesLabel struct {
+	path                          string
+	isSuperseded, isDeletedAtPath bool
+}
+
+func (r Root) getLabel() seriesLabel {
+	return seriesLabel{string(r.Path), r.IsSuperseded, r.IsDeletedAtPath}
+}
+
+func (r Root) setLabel(label seriesLabel) {
+	r.Path, r.IsSuperseded, r.IsDeletedAtPath = []byte(label.path), label.isSuperseded, label.isDeletedAtPath
 }
 
 func makeRootID(series uint64, snapshot *snapshotpb.Snapshot) string {
@@ -105,12 +119,12 @@ func ListRoots(ctx context.Context, target Target) ([]Root, error) {
 		return nil, err
 	}
 	roots = slices.DeleteFunc(roots, func(root Root) bool { return errors.Is(root.Err, fs.ErrNotExist) })
-	newestRecords := make(map[string]*snapshotpb.MirrorRoot)
+	newestRoots := make(map[string]Root)
 	for _, root := range slices.Backward(roots) {
 		if root.Err == nil {
 			series := fmt.Sprint(root.ClusterId, "/", root.Series)
-			newest := cmp.Or(newestRecords[series], root.MirrorRoot)
-			newestRecords[series], root.Path, root.IsSuperseded = newest, newest.Path, newest.IsSuperseded
+			newestRoots[series] = cmp.Or(newestRoots[series], root)
+			root.setLabel(newestRoots[series].getLabel())
 		}
 	}
 	return roots, nil

@@ -395,9 +395,11 @@ type MirrorRoot struct {
 	Path      []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	Snapshot  *Snapshot              `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// A push has found another directory at the path under which this series was pushed.
-	IsSuperseded  bool `protobuf:"varint,5,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSuperseded bool `protobuf:"varint,5,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// A push has found in the cluster's history that the directory was deleted at path.
+	IsDeletedAtPath bool `protobuf:"varint,6,opt,name=is_deleted_at_path,json=isDeletedAtPath,proto3" json:"is_deleted_at_path,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MirrorRoot) Reset() {
@@ -461,6 +463,13 @@ func (x *MirrorRoot) GetSnapshot() *Snapshot {
 func (x *MirrorRoot) GetIsSuperseded() bool {
 	if x != nil {
 		return x.IsSuperseded
+	}
+	return false
+}
+
+func (x *MirrorRoot) GetIsDeletedAtPath() bool {
+	if x != nil {
+		return x.IsDeletedAtPath
 	}
 	return false
 }
@@ -995,7 +1004,7 @@ const file_snapshotpb_series_proto_rawDesc = "" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12$\n" +
 	"\x0epushed_time_ns\x18\x02 \x01(\x10R\fpushedTimeNs\x12'\n" +
 	"\x0factive_snapshot\x18\x03 \x01(\tR\x0eactiveSnapshot\x12\x19\n" +
-	"\bkey_file\x18\x04 \x01(\tR\akeyFile\"\xb3\x01\n" +
+	"\bkey_file\x18\x04 \x01(\tR\akeyFile\"\xe0\x01\n" +
 	"\n" +
 	"MirrorRoot\x12\x1d\n" +
 	"\n" +
@@ -1003,7 +1012,8 @@ const file_snapshotpb_series_proto_rawDesc = "" +
 	"\x06series\x18\x02 \x01(\x04R\x06series\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x125\n" +
 	"\bsnapshot\x18\x04 \x01(\v2\x19.vulcan.snapshot.SnapshotR\bsnapshot\x12#\n" +
-	"\ris_superseded\x18\x05 \x01(\bR\fisSuperseded\"\x9e\x04\n" +
+	"\ris_superseded\x18\x05 \x01(\bR\fisSuperseded\x12+\n" +
+	"\x12is_deleted_at_path\x18\x06 \x01(\bR\x0fisDeletedAtPath\"\x9e\x04\n" +
 	"\x06Update\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12+\n" +
 	"\x11expected_revision\x18\x02 \x01(\x06R\x10expectedRevision\x12\x0e\n" +

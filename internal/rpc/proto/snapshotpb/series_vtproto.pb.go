@@ -142,6 +142,7 @@ func (m *MirrorRoot) CloneVT() *MirrorRoot {
 	r.Series = m.Series
 	r.Snapshot = m.Snapshot.CloneVT()
 	r.IsSuperseded = m.IsSuperseded
+	r.IsDeletedAtPath = m.IsDeletedAtPath
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -549,6 +550,9 @@ func (this *MirrorRoot) EqualVT(that *MirrorRoot) bool {
 		return false
 	}
 	if this.IsSuperseded != that.IsSuperseded {
+		return false
+	}
+	if this.IsDeletedAtPath != that.IsDeletedAtPath {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1243,6 +1247,16 @@ func (m *MirrorRoot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDeletedAtPath {
+		i--
+		if m.IsDeletedAtPath {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsSuperseded {
 		i--
 		if m.IsSuperseded {
@@ -1891,6 +1905,9 @@ func (m *MirrorRoot) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsSuperseded {
+		n += 2
+	}
+	if m.IsDeletedAtPath {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3140,6 +3157,26 @@ func (m *MirrorRoot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuperseded = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeletedAtPath", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeletedAtPath = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
