@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
-	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
@@ -90,12 +89,11 @@ has never seen is an error, unless --force is given.`,
 }
 
 func revokeName(ctx context.Context, client *controlclient.Client, request *controlpb.RevokeNameRequest) error {
-	clusterMap, err := client.RefreshMap(ctx)
-	// A leader of release 0.3.0 would execute a dry run.
-	if err != nil || request.IsDryRun && clusterMap.Record().GetClusterVersion() < version.Format2 {
+	if _, err := client.RefreshMap(ctx); err != nil {
 		return err
 	}
-	if _, err = controlclient.Call(ctx, client, controlpb.RevokeName, request); fserr.Is(err, fserr.NotFound) {
+	_, err := controlclient.Call(ctx, client, controlpb.RevokeName, request)
+	if fserr.Is(err, fserr.NotFound) {
 		return fmt.Errorf("%w; check the spelling, or pass --force for a token or certificate that was never used", err)
 	}
 	return err

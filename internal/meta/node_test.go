@@ -220,7 +220,9 @@ func TestBackupExcludesWhatFollowsItsTime(t *testing.T) {
 	ctx, endpoint, session := context.Background(), c.admin.Endpoint(), c.openSession(c.admin).ID()
 	_, err := c.admin.GetStatus(ctx) // It waits for the leader of the shard.
 	require.NoError(t, err)
-	backup := &backuppb.Backup{Id: 1, TimeNanoseconds: endpoint.Clock.Now() + int64(6*time.Second)}
+	backup := &backuppb.Backup{
+		Id: 1, TimeNanoseconds: endpoint.Clock.Now() + int64(6*time.Second), CreatorSession: uint64(session),
+	}
 	prepared, err := leaderclient.Call(ctx, c.admin.GetRouter(), 1, backuppb.Prepare,
 		&backuppb.PrepareRequest{ShardId: 1, Backup: backup})
 	require.NoError(t, err)
@@ -249,7 +251,7 @@ func TestBackupExcludesWhatFollowsItsTime(t *testing.T) {
 		}), name)
 	}
 
-	backup = &backuppb.Backup{Id: 2, TimeNanoseconds: backup.TimeNanoseconds}
+	backup = &backuppb.Backup{Id: 2, TimeNanoseconds: backup.TimeNanoseconds, CreatorSession: uint64(session)}
 	_, err = leaderclient.Call(ctx, c.admin.GetRouter(), 1, backuppb.Prepare,
 		&backuppb.PrepareRequest{ShardId: 1, Backup: backup})
 	fserrtest.RequireKind(t, err, fserr.Conflict)

@@ -45,19 +45,19 @@ func TestG4SessionThatReachesOnlyAFollowerSurvives(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestSessionsRefuseClientsBeforeFormat3(t *testing.T) {
+func TestSessionsRefuseClientsBeforeOldestPeerRelease(t *testing.T) {
 	c := startCluster(t, meta.Options{})
 	ctx, incarnation := t.Context(), c.admin.GetMap().Record().GetIncarnation()
-	request := &controlpb.OpenSessionRequest{Nonce: 1, Incarnation: incarnation, NewestFormat: uint32(version.Format3)}
+	request := &controlpb.OpenSessionRequest{Nonce: 1, Incarnation: incarnation, NewestFormat: uint32(version.Format7)}
 	session, err := controlclient.Call(ctx, c.admin, controlpb.OpenSession, request)
 	require.NoError(t, err)
-	for _, format := range []uint32{0, uint32(version.Format2)} {
+	for format := range uint32(version.Format7) {
 		request.NewestFormat = format
 		_, err = controlclient.Call(ctx, c.admin, controlpb.OpenSession, request)
-		require.ErrorContains(t, err, "upgrade it to release 0.5.0")
+		require.ErrorContains(t, err, "upgrade it to release 0.6.0")
 		_, err = controlclient.Call(ctx, c.admin, controlpb.RenewSession, &controlpb.RenewSessionRequest{
 			SessionId: session.SessionId, Incarnation: incarnation, NewestFormat: format,
 		})
-		require.ErrorContains(t, err, "upgrade it to release 0.5.0")
+		require.ErrorContains(t, err, "upgrade it to release 0.6.0")
 	}
 }

@@ -10,4 +10,4 @@
 
 **Cost:** Such a cluster needs the command of 0.6.0 or later. An old command that is already running when the growth is planned can still panic.
 
-**Test:** `TestOldBackupCommandIsRefusedDuringGrowth`.
+**Later:** every cluster from format 5 refuses that command, which closes the remaining case ([old-processes](old-processes.md), which also has the test).

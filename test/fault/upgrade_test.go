@@ -6,15 +6,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
 const (
 	// previousReleaseCommit is release 0.6.0.
 	previousReleaseCommit = "5b6af1da650c"
-	// oldestReleaseCommit is release 0.5.0, the oldest from which a rolling upgrade can start.
-	oldestReleaseCommit = "3188654674f4"
-	// previousFormatCommit is the last build of format 6.
-	previousFormatCommit = "ebe0d7c04ccd"
+	// refusedReleaseCommit is release 0.5.0.
+	refusedReleaseCommit = "3188654674f4"
 )
 
 // buildCommit builds the binary from this repository's history, which a shallow clone lacks.
@@ -31,10 +31,18 @@ func TestRollingUpgradeFromThePreviousReleaseFailsNoCall(t *testing.T) {
 	runScenario(t, "upgrade --duration 20s --old-vulcan "+buildCommit(t, previousReleaseCommit))
 }
 
-func TestRollingUpgradeFromTheOldestSupportedReleaseFailsNoCall(t *testing.T) {
-	runScenario(t, "upgrade --duration 20s --old-vulcan "+buildCommit(t, oldestReleaseCommit))
-}
-
-func TestRollingUpgradeFromThePreviousFormatFailsNoCall(t *testing.T) {
-	runScenario(t, "upgrade --duration 20s --old-vulcan "+buildCommit(t, previousFormatCommit))
+func TestReleaseBeforeThePreviousIsRefused(t *testing.T) {
+	refusedExecutable := buildCommit(t, refusedReleaseCommit)
+	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: 3})
+	currentExecutable := cluster.Executable
+	cluster.Executable = refusedExecutable
+	for _, arguments := range [][]string{
+		{"put", refusedExecutable, "/file"}, {"backup", "create", filepath.Join(t.TempDir(), "backup")},
+	} {
+		result := cluster.RunCommand(arguments...)
+		require.NotZero(t, result.ExitCode, arguments)
+		require.Contains(t, result.Stderr, "upgrade it to release 0.6.0 or later", arguments)
+	}
+	cluster.Executable = currentExecutable
+	require.Empty(t, cluster.RequireCommand("ls", "/"))
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
@@ -128,18 +126,6 @@ func TestLostImportStopsRecoveryAndGarbageCollection(t *testing.T) {
 		f.RunCommand("node", "declare-lost", lost[0].Address, lost[1].Address, lost[2].Address)
 		return strings.Contains(f.RunCommand("status", "--wait", "3s").Stdout, "part of a shard split was lost")
 	})
-}
-
-// Only a command of release 0.5.0 or earlier names no session.
-func TestOldBackupCommandIsRefusedDuringGrowth(t *testing.T) {
-	f := startFixtureWithShards(t, 1)
-	f.startPendingSplit()
-	request := &backuppb.PrepareRequest{
-		ShardId: 1, Backup: &backuppb.Backup{Id: 1, TimeNanoseconds: time.Now().Add(time.Hour).UnixNano()},
-	}
-	router := clientcore.Get(f.Connect(t)).Control.GetRouter()
-	_, err := leaderclient.Call(t.Context(), router, 1, backuppb.Prepare, request)
-	require.ErrorContains(t, err, "too old to back up")
 }
 
 // loseSplitPlan leaves the Raft group of a split that the control group has forgotten. No shard loses a replica.

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/client"
-	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
@@ -133,28 +132,6 @@ func TestSplitKeepsCodedBlocksOfDeletedSnapshotTrees(t *testing.T) {
 		f.RequireCommand("snapshot", "restore", directory, "first", "--to", directory)
 		require.True(t, string(expected) == f.RequireCommand("cat", directory+"/file"), "contents of %s", directory)
 	}
-}
-
-func TestOldClientBlocksSplits(t *testing.T) {
-	t.Parallel()
-	f := fixture{testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: 3}), t}
-	control, ctx := clientcore.Get(f.Connect(t)).Control, t.Context()
-	request := &controlpb.OpenSessionRequest{
-		Name: "old mount", Nonce: 1, NewestFormat: uint32(version.Format6),
-		Incarnation: control.GetMap().Record().GetIncarnation(),
-	}
-	session, err := controlclient.Call(ctx, control, controlpb.OpenSession, request)
-	require.NoError(t, err)
-	require.Contains(t, f.RunCommand("shard", "grow", "--count", "5").Stderr, "(old mount); upgrade")
-	require.Contains(t, f.RunCommand("shard", "grow", "--count", "3").Stderr, "cannot be merged")
-
-	_, err = controlclient.Call(ctx, control, controlpb.CloseSession,
-		&controlpb.CloseSessionRequest{SessionId: session.SessionId, Incarnation: request.Incarnation})
-	require.NoError(t, err)
-	f.growShards(5)
-	request.Nonce++
-	_, err = controlclient.Call(ctx, control, controlpb.OpenSession, request)
-	require.ErrorContains(t, err, "too old for a cluster whose shards were split")
 }
 
 func TestGrowthWaitsForExclusionAndOutlastsItsCommand(t *testing.T) {

@@ -21,9 +21,14 @@ const (
 	Format7 Format = 7
 	// Format8 is the format of release 0.6.1.
 	Format8 Format = 8
+	// OldestPeerFormat is the least NewestFormat of a process that may join a cluster. Stored data may be older.
+	OldestPeerFormat = Format7
 	// NewestFormat is the highest format that this build supports.
 	NewestFormat = Format8
 )
+
+// OldestPeerRelease is the first release with OldestPeerFormat.
+const OldestPeerRelease = "0.6.0"
 
 // DecodeFormat converts a protobuf field that is absent in Format1.
 func DecodeFormat(field uint32) Format { return max(Format(field), Format1) }

@@ -47,7 +47,7 @@ func (c *Client) DeclareLost(ctx context.Context, nodes []string) (groups []uint
 			return nil, cmp.Or[error](err, fserr.New(fserr.Invalid,
 				"no running metadata node waits for the disks of %q; 'vulcan status' names the awaited nodes", nodes))
 		}
-		if len(added) == 0 && c.hasAllLeaders(ctx, current.Record()) {
+		if len(added) == 0 && len(c.listLeaderlessGroups(ctx, current.Record())) == 0 {
 			return slices.Compact(slices.Sorted(slices.Values(groups))), nil
 		}
 		if !ctxtime.Sleep(ctx, declarationInterval) {
@@ -102,17 +102,6 @@ func (c *Client) sendDeclaration(
 		groups = append(groups, response.GetGroups()...)
 	}
 	return groups, err
-}
-
-func (c *Client) hasAllLeaders(ctx context.Context, current *controlpb.ClusterMap) bool {
-	if len(c.listLeaderlessGroups(ctx, current)) == 0 {
-		return true
-	}
-	// Nodes of release 0.5.0 do not name the groups that they lead.
-	ctx, cancel := context.WithTimeout(ctx, declarationInterval)
-	defer cancel()
-	status, _ := c.GetStatus(ctx)
-	return status.GetIsMetadataReady()
 }
 
 func (c *Client) listLeaderlessGroups(ctx context.Context, current *controlpb.ClusterMap) (groups []uint32) {

@@ -3,7 +3,6 @@ package controlclient
 import (
 	"context"
 
-	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -13,10 +12,9 @@ func (c *Client) FetchMetadataRecords(
 	ctx context.Context, nodes []*controlpb.StorageNode,
 ) map[string]*controlpb.ClusterMap {
 	addresses, records := listStorageAddresses(nodes), make(map[string]*controlpb.ClusterMap)
-	responses, failures := callEachNode(ctx, c, addresses, controlpb.GetMetadataRecord, &controlpb.GetMapRequest{})
+	responses, _ := callEachNode(ctx, c, addresses, controlpb.GetMetadataRecord, &controlpb.GetMapRequest{})
 	for index, response := range responses {
-		// Release 0.5.0 lacks the method, and answers Invalid.
-		if response != nil || fserr.Is(failures[index], fserr.Invalid) {
+		if response != nil {
 			records[addresses[index]] = response.GetMap()
 		}
 	}

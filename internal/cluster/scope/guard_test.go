@@ -74,7 +74,7 @@ func TestMutationsAreLimitedToTheScope(t *testing.T) {
 
 func TestReadsAreLimitedToTheScope(t *testing.T) {
 	for _, request := range []rpc.Message{
-		&namespacepb.ReadDirectoryRequest{Directory: 20}, &namespacepb.ListDeletedRequest{Directory: 20},
+		&namespacepb.ReadDirectoryRequest{Directory: 20},
 		&namespacepb.ListNameSpansRequest{Directory: 20}, &namespacepb.ReadExtentsRequest{Inode: 21},
 		&namespacepb.ReadChangesRequest{Directory: 20},
 		&namespacepb.GetXattrRequest{Inode: 21}, &namespacepb.ListXattrsRequest{Inode: 21},
@@ -158,7 +158,7 @@ func TestProjectScopeGetsNoLeaseOnDirectoryContents(t *testing.T) {
 // file contents needs a rule in the guard before its count is updated here.
 func TestCallsThatPassOutsideTheScopeHaveNoUnreviewedFields(t *testing.T) {
 	for message, expectedCount := range map[proto.Message]int{
-		&namespacepb.LookupResponse{}: 6, &namespacepb.GetInodeResponse{}: 4, &namespacepb.GetInodesResponse{}: 1,
+		&namespacepb.LookupResponse{}: 4, &namespacepb.GetInodeResponse{}: 3, &namespacepb.GetInodesResponse{}: 1,
 	} {
 		require.Equal(t, expectedCount, message.ProtoReflect().Descriptor().Fields().Len(), "%T", message)
 	}

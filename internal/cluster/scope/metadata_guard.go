@@ -72,8 +72,8 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 		return g.checkDirectory(ctx, caller, request.Directory)
 	case *namespacepb.ReadChangesRequest:
 		return g.checkDirectory(ctx, caller, request.Directory)
-	case *namespacepb.ListDeletedRequest, *namespacepb.ListNameSpansRequest:
-		return g.checkInode(ctx, caller, request.(interface{ GetDirectory() uint64 }).GetDirectory())
+	case *namespacepb.ListNameSpansRequest:
+		return g.checkInode(ctx, caller, request.Directory)
 	case *namespacepb.ReadExtentsRequest, *namespacepb.GetXattrRequest, *namespacepb.ListXattrsRequest,
 		*namespacepb.TestLockRequest, *namespacepb.ListVersionsRequest, *namespacepb.GetPastInodeRequest:
 		return g.checkInode(ctx, caller, request.(interface{ GetInode() uint64 }).GetInode())

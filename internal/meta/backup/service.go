@@ -16,7 +16,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
 )
@@ -180,9 +179,11 @@ func (s *Service) prepareCapture(
 	if err != nil {
 		return nil, err
 	}
-	if known := s.options.GetMap(); known != nil && request.Backup.CreatorSession == 0 && usesFormat7(known.Record()) {
-		return nil, fserr.New(fserr.Invalid, "this command is too old to back up a cluster with shard splits, "+
-			"erasure coding or limits; upgrade it to release %s", version.Release)
+	// From Format5, only a command before version.OldestPeerRelease names no session.
+	if known := s.options.GetMap(); known != nil && request.Backup.CreatorSession == 0 &&
+		known.Record().GetClusterVersion() >= version.Format5 {
+		return nil, fserr.New(fserr.Invalid, "this command is too old to back up the cluster; "+
+			"upgrade it to release %s or later", version.OldestPeerRelease)
 	}
 	m.captureMu.Lock()
 	defer m.captureMu.Unlock()
@@ -209,13 +210,6 @@ func (s *Service) prepareCapture(
 			request.ShardId)
 	}
 	return response, nil
-}
-
-// usesFormat7 reports whether the map has state that a command of release 0.5.0 misreads, or omits from its backup.
-func usesFormat7(clusterMap *controlpb.ClusterMap) bool {
-	layout := clusterMap.GetMetadata()
-	return layout.HasSplits() || int(layout.GetPlannedShardCount()) > layout.CountShards() ||
-		clusterMap.Coding != nil || len(clusterMap.Limits) > 0
 }
 
 // findCapture returns the running capture of a backup, and renews its timeout.

@@ -59,7 +59,13 @@ func makeMapCommand(current, delta *controlpb.ClusterMap) *controlpb.Command {
 
 // checkNewestFormat refuses a server whose release is too old for the cluster.
 func checkNewestFormat(clusterMap *controlpb.ClusterMap, name string, field uint32) error {
-	if newest := version.DecodeFormat(field); newest < clusterMap.GetClusterVersion() {
+	newest := version.DecodeFormat(field)
+	if newest < version.OldestPeerFormat {
+		return fserr.New(fserr.Invalid,
+			"node %q supports only format version %d; upgrade it to release %s and keep its data directory",
+			name, newest, version.Release)
+	}
+	if newest < clusterMap.GetClusterVersion() {
 		return fserr.New(fserr.Invalid,
 			"node %q supports format version %d, but the cluster version is %d; upgrade it and keep its data directory",
 			name, newest, clusterMap.GetClusterVersion())

@@ -20,8 +20,16 @@ func TestUpgradeWaitsForEveryStorageNodeThatIsIn(t *testing.T) {
 }
 
 func TestUpgradedClusterRefusesAnOldServer(t *testing.T) {
-	upgraded := &controlpb.ClusterMap{ClusterFormat: uint32(version.Format2)}
-	require.NoError(t, checkNewestFormat(new(controlpb.ClusterMap), "storage1", 0))
-	require.NoError(t, checkNewestFormat(upgraded, "storage1", uint32(version.Format2)))
-	require.ErrorContains(t, checkNewestFormat(upgraded, "storage1", 0), "keep its data directory")
+	oldest := uint32(version.OldestPeerFormat)
+	require.NoError(t, checkNewestFormat(new(controlpb.ClusterMap), "storage1", oldest))
+	require.NoError(t, checkNewestFormat(&controlpb.ClusterMap{ClusterFormat: oldest}, "storage1", oldest))
+	upgraded := &controlpb.ClusterMap{ClusterFormat: oldest + 1}
+	require.ErrorContains(t, checkNewestFormat(upgraded, "storage1", oldest), "keep its data directory")
+}
+
+func TestClusterOfAnyVersionRefusesServersBeforeOldestPeerRelease(t *testing.T) {
+	for format := range uint32(version.OldestPeerFormat) {
+		err := checkNewestFormat(&controlpb.ClusterMap{ClusterFormat: format}, "storage1", format)
+		require.ErrorContains(t, err, "upgrade it to release "+version.Release)
+	}
 }

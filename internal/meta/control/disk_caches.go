@@ -18,10 +18,9 @@ import (
 // The control group records each client's disk cache, so that an erasure can name those of stopped mounts (S3).
 
 const (
-	maxLocationBytes     = 1 << 10
-	maxDiskCacheCount    = 100_000
-	diskCachePageCount   = 500
-	maxOlderClientsCount = 2000
+	maxLocationBytes   = 1 << 10
+	maxDiskCacheCount  = 100_000
+	diskCachePageCount = 500
 )
 
 func makeDiskCacheKey(cache *controlpb.DiskCache) []byte {
@@ -100,22 +99,5 @@ func (l *leader) purgeDiskCaches(
 	for _, cache := range forgotten {
 		err = cmp.Or(err, l.logDiskCache(ctx, cache))
 	}
-	if len(request.Cursor) == 0 {
-		response.OlderClientNames = l.state.listOlderClientNames()
-	}
 	return response, err
-}
-
-// listOlderClientNames returns the names of live sessions from before format 6.
-func (s *state) listOlderClientNames() (names []string) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, record := range s.sessions {
-		if !record.IsEnded && version.Format(record.NewestFormat) < version.Format6 {
-			names = append(names, record.Name)
-		}
-	}
-	slices.Sort(names)
-	names = slices.Compact(names)
-	return names[:min(len(names), maxOlderClientsCount)]
 }

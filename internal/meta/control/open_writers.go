@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -21,10 +20,10 @@ func (l *leader) listOpenWriters(
 	if err := l.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	query := l.censuses.BeginQuery(l.state.listCensusSessions())
+	query := l.censuses.BeginQuery(l.state.listLiveSessions())
 	var pending []ids.SessionID
 	waitUntil(ctx, min(time.Duration(request.WaitNanoseconds), maxCensusWait), func() bool {
-		pending = l.censuses.ListPending(query, l.state.listCensusSessions())
+		pending = l.censuses.ListPending(query, l.state.listLiveSessions())
 		return len(pending) == 0
 	})
 	response := new(controlpb.ListOpenWritersResponse)
@@ -37,16 +36,4 @@ func (l *leader) listOpenWriters(
 		response.UnresponsiveNames = append(response.UnresponsiveNames, name)
 	}
 	return response, ctx.Err()
-}
-
-// listCensusSessions returns the live sessions whose clients answer a census.
-func (s *state) listCensusSessions() (sessions []ids.SessionID) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for id, record := range s.sessions {
-		if !record.IsEnded && version.Format(record.NewestFormat) >= version.Format6 {
-			sessions = append(sessions, id)
-		}
-	}
-	return sessions
 }

@@ -23,12 +23,13 @@ const (
 	maxSessionsPerRound = 512
 )
 
-// checkClientFormat refuses a client older than release 0.5.0, whose first published build has Format3.
+// checkClientFormat refuses a client before version.OldestPeerRelease, which would discard other clients' saves.
 // The kind Conflict makes a running client stop.
 func checkClientFormat(field uint32) error {
-	if format := version.DecodeFormat(field); format < version.Format3 {
+	if format := version.DecodeFormat(field); format < version.OldestPeerFormat {
 		return fserr.New(fserr.Conflict,
-			"this client supports only format version %d; upgrade it to release 0.5.0 or later", format)
+			"this client supports only format version %d; upgrade it to release %s or later",
+			format, version.OldestPeerRelease)
 	}
 	return nil
 }
@@ -52,9 +53,6 @@ func (l *leader) openSession(
 		return nil, err
 	}
 	request.Owner = rpc.GetPeer(ctx).GetSessionOwner()
-	if l.getMap().GetClusterVersion() < version.Format3 {
-		request.NewestFormat = 0 // A replica of release 0.4.0 would not store it.
-	}
 	request.ExcludesSplits = request.ExcludesSplits && l.getMap().GetClusterVersion() >= version.Format7 &&
 		rpc.GetPeer(ctx).Role == pki.RoleAdmin
 	certificates := []*controlpb.CertificateRecord{controlpb.NewCertificateRecord(rpc.GetPeerCertificate(ctx))}

@@ -21,11 +21,6 @@ func (l *leader) growShards(
 	ctx context.Context, request *controlpb.GrowShardsRequest,
 ) (*controlpb.GrowShardsResponse, error) {
 	return &controlpb.GrowShardsResponse{}, l.editMap(ctx, func(editor *membership.Editor) error {
-		if int(request.ShardCount) > editor.Next.Metadata.CountShards() {
-			if err := l.state.checkSessionFormats(); err != nil {
-				return err
-			}
-		}
 		return editor.PlanShardCount(request.ShardCount)
 	})
 }
@@ -135,13 +130,8 @@ func (l *leader) describeGrowth(current nodehealth.Snapshot) *controlpb.GrowthSt
 	return growth
 }
 
-// checkSessionFormats fails while a client is connected whose lease cache cannot follow a split.
-func (s *state) checkSessionFormats() error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.checkSessionFormatsLocked()
-}
-
+// checkSessionFormatsLocked fails while a client whose lease cache cannot follow a split has a session, which only a
+// leader of an earlier release opens.
 func (s *state) checkSessionFormatsLocked() error {
 	oldest, count := s.findLiveSessionLocked(func(record *controlpb.SessionRecord) bool {
 		return version.Format(record.NewestFormat) < version.Format7

@@ -44,23 +44,6 @@ func (r Reader) authorizeFormerEntries(
 		CheckPartitionSupport(directory.Attributes, isPartitionRead))
 }
 
-// ListDeleted implements the call of that name, which clients of release 0.3.0 use.
-func (r Reader) ListDeleted(request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
-	prefix, err := r.authorizeFormerEntries(ids.Inode(request.Directory), request.Name, request.Caller, false)
-	if err != nil {
-		return nil, err
-	}
-	spans, cursor, err := r.listEndedSpans(prefix, request.Cursor)
-	response := &namespacepb.ListDeletedResponse{Cursor: cursor}
-	for _, span := range spans {
-		if span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED {
-			deleted := &namespacepb.DeletedEntry{Name: span.Name, Entry: span.Entry, DeletedNs: span.EndNs}
-			response.Entries = append(response.Entries, deleted)
-		}
-	}
-	return response, err
-}
-
 // ListNameSpans implements the call of that name. A cursor is a table and a position in it.
 func (r Reader) ListNameSpans(request *namespacepb.ListNameSpansRequest) (*namespacepb.ListNameSpansResponse, error) {
 	directory := ids.Inode(request.Directory)

@@ -344,18 +344,18 @@ func TestHistoryLastsForTheRetentionPeriod(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, versions.Versions, 1)
 	require.Equal(t, old.Number, versions.Versions[0].Number)
-	deleted, err := f.shard.NewReader().ListDeleted(&namespacepb.ListDeletedRequest{Directory: root})
+	deleted, err := f.shard.NewReader().ListNameSpans(&namespacepb.ListNameSpansRequest{Directory: root})
 	require.NoError(t, err)
-	require.Equal(t, "file", string(deleted.Entries[0].Name))
-	require.Equal(t, f.inode, deleted.Entries[0].Entry.Inode)
+	require.Equal(t, "file", string(deleted.Spans[0].Name))
+	require.Equal(t, f.inode, deleted.Spans[0].Entry.Inode)
 	f.requireContent("ab", old)
 
 	f.uptime += 2 * time.Hour
 	f.runCycle(2, time.Hour)
 	f.requireMarks()
-	deleted, err = f.shard.NewReader().ListDeleted(&namespacepb.ListDeletedRequest{Directory: root})
+	deleted, err = f.shard.NewReader().ListNameSpans(&namespacepb.ListNameSpansRequest{Directory: root})
 	require.NoError(t, err)
-	require.Empty(t, deleted.Entries)
+	require.Empty(t, deleted.Spans)
 	f.CheckStructure()
 }
 

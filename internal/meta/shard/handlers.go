@@ -155,8 +155,6 @@ func (s *Service) registerClientMethods() {
 		routeByInode((*namespacepb.TestLockRequest).GetInode), (*leader).testLock)
 	registerHandler(s, "list_versions", namespacepb.ListVersions,
 		routeByInode((*namespacepb.ListVersionsRequest).GetInode), serveRead(namespace.Reader.ListVersions))
-	registerHandler(s, "list_deleted", namespacepb.ListDeleted,
-		routeByInode((*namespacepb.ListDeletedRequest).GetDirectory), (*leader).listDeleted)
 	registerHandler(s, "list_name_spans", namespacepb.ListNameSpans,
 		routeByInode((*namespacepb.ListNameSpansRequest).GetDirectory),
 		serveHistoryRead((*namespacepb.ListNameSpansRequest).GetTimeNs, namespace.Reader.ListNameSpans))

@@ -77,12 +77,6 @@ func (l *leader) readDirectory(
 	})
 }
 
-func (l *leader) listDeleted(
-	ctx context.Context, request *namespacepb.ListDeletedRequest,
-) (*namespacepb.ListDeletedResponse, error) {
-	return l.Driver.ListDeleted(ctx, request)
-}
-
 func (l *leader) readAncestors(
 	ctx context.Context, request *shardpb.ReadAncestorsRequest,
 ) (*shardpb.ReadAncestorsResponse, error) {

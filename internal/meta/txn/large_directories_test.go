@@ -73,8 +73,8 @@ func TestSplitDirectoryRefusesClientWithoutLayout(t *testing.T) {
 	f.createFiles(0, 1)
 	_, lookupErr := f.Lookup(f.directory, "0")
 	_, listingErr := f.ReadDirectory(&namespacepb.ReadDirectoryRequest{Directory: f.directory})
-	_, historyErr := namespacetest.Read(f.Cluster, f.directory, namespace.Reader.ListDeleted,
-		&namespacepb.ListDeletedRequest{Directory: f.directory})
+	_, historyErr := namespacetest.Read(f.Cluster, f.directory, namespace.Reader.ListNameSpans,
+		&namespacepb.ListNameSpansRequest{Directory: f.directory})
 	renameErr := f.TryMutate(namespacetest.NewRename(f.directory, "0", namespacetest.Root, "moved"))
 	for index, err := range []error{lookupErr, listingErr, historyErr, renameErr, f.TryMutate(f.newCreate(0))} {
 		require.True(t, fserr.Is(err, fserr.Partitioned), "call %d: %v", index, err)

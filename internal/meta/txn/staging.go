@@ -257,20 +257,6 @@ func readPastStaged[Response any](
 	return response, d.options.Log.ReadIndex(ctx)
 }
 
-// ListDeleted serves the call of that name. A staged mutation returns before its
-// Decide entry records the entry that it deleted, so the read waits for those.
-func (d *Driver) ListDeleted(
-	ctx context.Context, request *namespacepb.ListDeletedRequest,
-) (*namespacepb.ListDeletedResponse, error) {
-	if err := d.options.Log.ReadIndex(ctx); err != nil {
-		return nil, err
-	}
-	if err := d.WaitForDecisions(ctx); err != nil {
-		return nil, err
-	}
-	return d.options.Machine.NewReader(d.options.Database).ListDeleted(request)
-}
-
 // WaitForDecisions waits until this shard has decided those of its transactions that now have intents on it.
 func (d *Driver) WaitForDecisions(ctx context.Context) error {
 	undecided := slices.DeleteFunc(d.options.Machine.ListIntents(), func(transaction *shardpb.Transaction) bool {

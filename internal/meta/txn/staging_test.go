@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 
@@ -182,11 +183,12 @@ func TestDeletedEntriesIncludeTheTargetOfAStagedRename(t *testing.T) {
 	replaced := f.CreateFile(f.destination, "file")
 	_, err := f.sendWithoutCommands(f.NewRequest(f.newRename()), isDecide)
 	require.NoError(t, err)
-	deleted, err := f.Shards[2].Driver.ListDeleted(t.Context(),
-		&namespacepb.ListDeletedRequest{Directory: f.destination})
+	require.NoError(t, f.Shards[2].Driver.WaitForDecisions(t.Context()))
+	listed, err := f.Shards[2].NewReader().ListNameSpans(&namespacepb.ListNameSpansRequest{Directory: f.destination})
 	require.NoError(t, err)
-	require.Len(t, deleted.Entries, 1)
-	require.Equal(t, replaced, deleted.Entries[0].Entry.Inode)
+	deleted := slices.DeleteFunc(listed.Spans, func(span *namespacepb.NameSpan) bool { return span.EndNs == 0 })
+	require.Len(t, deleted, 1)
+	require.Equal(t, replaced, deleted[0].Entry.Inode)
 }
 
 // newUnlink spans two shards after newRename.

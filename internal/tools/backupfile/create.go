@@ -56,8 +56,7 @@ func Create(ctx context.Context, client *controlclient.Client, output Output) (S
 	if _, err := client.RefreshMap(ctx); err != nil {
 		return Summary{}, err
 	}
-	if err := clustertime.Synchronize(ctx, client); err != nil && !fserr.Is(err, fserr.Invalid) {
-		// A leader of release 0.3.0 answers Invalid, and accepts a cut at any time.
+	if err := clustertime.Synchronize(ctx, client); err != nil {
 		return Summary{}, err
 	}
 	session, err := client.OpenSessionDeferringSplits(ctx, client.Endpoint().Identity.Name)

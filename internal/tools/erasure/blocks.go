@@ -128,10 +128,6 @@ func listDiskCaches(
 		if err != nil {
 			return nil, 0, err
 		}
-		for _, name := range page.OlderClientNames {
-			outcomes = append(outcomes, Outcome{Kind: "client", Name: name,
-				Problem: "its release does not report whether it has a disk cache; upgrade or stop it"})
-		}
 		for _, cache := range page.Caches {
 			outcome := Outcome{Kind: "disk cache", Name: cache.Location}
 			if cache.ErasureId != page.ErasureId {

@@ -200,8 +200,6 @@ type PurgeDiskCachesResponse struct {
 	// That of the map.
 	ErasureId uint64       `protobuf:"fixed64,1,opt,name=erasure_id,json=erasureId,proto3" json:"erasure_id,omitempty"`
 	Caches    []*DiskCache `protobuf:"bytes,2,rep,name=caches,proto3" json:"caches,omitempty"`
-	// On the first page: the live sessions of releases that neither report nor purge a disk cache.
-	OlderClientNames []string `protobuf:"bytes,3,rep,name=older_client_names,json=olderClientNames,proto3" json:"older_client_names,omitempty"`
 	// Empty on the last page.
 	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -252,13 +250,6 @@ func (x *PurgeDiskCachesResponse) GetCaches() []*DiskCache {
 	return nil
 }
 
-func (x *PurgeDiskCachesResponse) GetOlderClientNames() []string {
-	if x != nil {
-		return x.OlderClientNames
-	}
-	return nil
-}
-
 func (x *PurgeDiskCachesResponse) GetCursor() []byte {
 	if x != nil {
 		return x.Cursor
@@ -282,13 +273,12 @@ const file_controlpb_disk_caches_proto_rawDesc = "" +
 	"\n" +
 	"erasure_id\x18\x01 \x01(\x06R\terasureId\x12/\n" +
 	"\x13forgotten_locations\x18\x02 \x03(\tR\x12forgottenLocations\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xb1\x01\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x89\x01\n" +
 	"\x17PurgeDiskCachesResponse\x12\x1d\n" +
 	"\n" +
 	"erasure_id\x18\x01 \x01(\x06R\terasureId\x121\n" +
-	"\x06caches\x18\x02 \x03(\v2\x19.vulcan.control.DiskCacheR\x06caches\x12,\n" +
-	"\x12older_client_names\x18\x03 \x03(\tR\x10olderClientNames\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursorB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
+	"\x06caches\x18\x02 \x03(\v2\x19.vulcan.control.DiskCacheR\x06caches\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursorJ\x04\b\x03\x10\x04B:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 
 var (
 	file_controlpb_disk_caches_proto_rawDescOnce sync.Once

@@ -96,11 +96,6 @@ func (m *PurgeDiskCachesResponse) CloneVT() *PurgeDiskCachesResponse {
 		}
 		r.Caches = tmpContainer
 	}
-	if rhs := m.OlderClientNames; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.OlderClientNames = tmpContainer
-	}
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -216,15 +211,6 @@ func (this *PurgeDiskCachesResponse) EqualVT(that *PurgeDiskCachesResponse) bool
 			if !p.EqualVT(q) {
 				return false
 			}
-		}
-	}
-	if len(this.OlderClientNames) != len(that.OlderClientNames) {
-		return false
-	}
-	for i, vx := range this.OlderClientNames {
-		vy := that.OlderClientNames[i]
-		if vx != vy {
-			return false
 		}
 	}
 	if string(this.Cursor) != string(that.Cursor) {
@@ -428,15 +414,6 @@ func (m *PurgeDiskCachesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i--
 		dAtA[i] = 0x22
 	}
-	if len(m.OlderClientNames) > 0 {
-		for iNdEx := len(m.OlderClientNames) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.OlderClientNames[iNdEx])
-			copy(dAtA[i:], m.OlderClientNames[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OlderClientNames[iNdEx])))
-			i--
-			dAtA[i] = 0x1a
-		}
-	}
 	if len(m.Caches) > 0 {
 		for iNdEx := len(m.Caches) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Caches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -527,12 +504,6 @@ func (m *PurgeDiskCachesResponse) SizeVT() (n int) {
 	if len(m.Caches) > 0 {
 		for _, e := range m.Caches {
 			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.OlderClientNames) > 0 {
-		for _, s := range m.OlderClientNames {
-			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -939,38 +910,6 @@ func (m *PurgeDiskCachesResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.Caches[len(m.Caches)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OlderClientNames", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OlderClientNames = append(m.OlderClientNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {

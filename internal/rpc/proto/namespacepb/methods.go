@@ -34,8 +34,7 @@ var (
 	TestLock     = rpc.NewMethod[TestLockRequest, TestLockResponse](208, "namespace.TestLock", clientRoles)
 	ListVersions = rpc.NewMethod[ListVersionsRequest, ListVersionsResponse](
 		209, "namespace.ListVersions", clientRoles).WithAdmissionLimit()
-	ListDeleted = rpc.NewMethod[ListDeletedRequest, ListDeletedResponse](
-		210, "namespace.ListDeleted", clientRoles).WithAdmissionLimit().WithWork(rpc.WorkScan)
+	// The id 210 is reserved.
 	GetUsage = rpc.NewMethod[GetUsageRequest, GetUsageResponse](211, "namespace.GetUsage", clientRoles)
 )
 

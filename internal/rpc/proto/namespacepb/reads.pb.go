@@ -190,9 +190,7 @@ type LookupRequest struct {
 	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Caller    *Caller                `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
-	// Release 0.3.0: if not 0 and the entry is a directory, asks for a lease.
-	LeaseHolder uint64       `protobuf:"varint,4,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
-	Options     *ReadOptions `protobuf:"bytes,5,opt,name=options,proto3" json:"options,omitempty"`
+	Options   *ReadOptions           `protobuf:"bytes,5,opt,name=options,proto3" json:"options,omitempty"`
 	// With this field, an absent name gives a response without an entry instead of ENOENT.
 	Lease         *LeaseRequest `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -250,13 +248,6 @@ func (x *LookupRequest) GetCaller() *Caller {
 	return nil
 }
 
-func (x *LookupRequest) GetLeaseHolder() uint64 {
-	if x != nil {
-		return x.LeaseHolder
-	}
-	return 0
-}
-
 func (x *LookupRequest) GetOptions() *ReadOptions {
 	if x != nil {
 		return x.Options
@@ -276,15 +267,11 @@ type LookupResponse struct {
 	Entry *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Absent if the inode is on another shard. Then call GetInode, and repeat the
 	// lookup if that gives ESTALE or a link count of 0.
-	State *InodeState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	// lease_holder was granted a lease on the entry.
-	EntryLeased bool `protobuf:"varint,3,opt,name=entry_leased,json=entryLeased,proto3" json:"entry_leased,omitempty"`
-	// lease_holder was granted a lease on the subdirectory's mode and owner.
-	AttributesLeased bool         `protobuf:"varint,4,opt,name=attributes_leased,json=attributesLeased,proto3" json:"attributes_leased,omitempty"`
-	Hints            *ReadHints   `protobuf:"bytes,5,opt,name=hints,proto3" json:"hints,omitempty"`
-	Lease            *LeaseUpdate `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	State         *InodeState  `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Hints         *ReadHints   `protobuf:"bytes,5,opt,name=hints,proto3" json:"hints,omitempty"`
+	Lease         *LeaseUpdate `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
@@ -331,20 +318,6 @@ func (x *LookupResponse) GetState() *InodeState {
 	return nil
 }
 
-func (x *LookupResponse) GetEntryLeased() bool {
-	if x != nil {
-		return x.EntryLeased
-	}
-	return false
-}
-
-func (x *LookupResponse) GetAttributesLeased() bool {
-	if x != nil {
-		return x.AttributesLeased
-	}
-	return false
-}
-
 func (x *LookupResponse) GetHints() *ReadHints {
 	if x != nil {
 		return x.Hints
@@ -360,12 +333,10 @@ func (x *LookupResponse) GetLease() *LeaseUpdate {
 }
 
 type GetInodeRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	// Release 0.3.0: if not 0 and the inode is a directory, asks for a lease on its mode and owner.
-	LeaseHolder uint64        `protobuf:"varint,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
-	Options     *ReadOptions  `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
-	Lease       *LeaseRequest `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Inode   uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Options *ReadOptions           `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
+	Lease   *LeaseRequest          `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The read does not wait for the decision of a transaction that removes a file's last link, and reports a link
 	// count of 1. That is linearizable if the client has read a name of the inode earlier in its operation.
 	IgnoresLastUnlink bool `protobuf:"varint,21,opt,name=ignores_last_unlink,json=ignoresLastUnlink,proto3" json:"ignores_last_unlink,omitempty"`
@@ -410,13 +381,6 @@ func (x *GetInodeRequest) GetInode() uint64 {
 	return 0
 }
 
-func (x *GetInodeRequest) GetLeaseHolder() uint64 {
-	if x != nil {
-		return x.LeaseHolder
-	}
-	return 0
-}
-
 func (x *GetInodeRequest) GetOptions() *ReadOptions {
 	if x != nil {
 		return x.Options
@@ -439,13 +403,12 @@ func (x *GetInodeRequest) GetIgnoresLastUnlink() bool {
 }
 
 type GetInodeResponse struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	State            *InodeState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	AttributesLeased bool                   `protobuf:"varint,2,opt,name=attributes_leased,json=attributesLeased,proto3" json:"attributes_leased,omitempty"`
-	Hints            *ReadHints             `protobuf:"bytes,3,opt,name=hints,proto3" json:"hints,omitempty"`
-	Lease            *LeaseUpdate           `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         *InodeState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Hints         *ReadHints             `protobuf:"bytes,3,opt,name=hints,proto3" json:"hints,omitempty"`
+	Lease         *LeaseUpdate           `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetInodeResponse) Reset() {
@@ -483,13 +446,6 @@ func (x *GetInodeResponse) GetState() *InodeState {
 		return x.State
 	}
 	return nil
-}
-
-func (x *GetInodeResponse) GetAttributesLeased() bool {
-	if x != nil {
-		return x.AttributesLeased
-	}
-	return false
 }
 
 func (x *GetInodeResponse) GetHints() *ReadHints {
@@ -1577,191 +1533,6 @@ func (x *ListVersionsResponse) GetEnd() bool {
 	return false
 }
 
-// ListDeleted lists the retained entries that were removed from a directory or
-// replaced in it, by name and then oldest first. The directory may be removed too.
-type ListDeletedRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	// If not empty, only this name.
-	Name []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The previous response's cursor.
-	Cursor        []byte  `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Caller        *Caller `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListDeletedRequest) Reset() {
-	*x = ListDeletedRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListDeletedRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListDeletedRequest) ProtoMessage() {}
-
-func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
-func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *ListDeletedRequest) GetDirectory() uint64 {
-	if x != nil {
-		return x.Directory
-	}
-	return 0
-}
-
-func (x *ListDeletedRequest) GetName() []byte {
-	if x != nil {
-		return x.Name
-	}
-	return nil
-}
-
-func (x *ListDeletedRequest) GetCursor() []byte {
-	if x != nil {
-		return x.Cursor
-	}
-	return nil
-}
-
-func (x *ListDeletedRequest) GetCaller() *Caller {
-	if x != nil {
-		return x.Caller
-	}
-	return nil
-}
-
-type DeletedEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Entry         *Entry                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
-	DeletedNs     int64                  `protobuf:"fixed64,3,opt,name=deleted_ns,json=deletedNs,proto3" json:"deleted_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeletedEntry) Reset() {
-	*x = DeletedEntry{}
-	mi := &file_namespacepb_reads_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeletedEntry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeletedEntry) ProtoMessage() {}
-
-func (x *DeletedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeletedEntry.ProtoReflect.Descriptor instead.
-func (*DeletedEntry) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *DeletedEntry) GetName() []byte {
-	if x != nil {
-		return x.Name
-	}
-	return nil
-}
-
-func (x *DeletedEntry) GetEntry() *Entry {
-	if x != nil {
-		return x.Entry
-	}
-	return nil
-}
-
-func (x *DeletedEntry) GetDeletedNs() int64 {
-	if x != nil {
-		return x.DeletedNs
-	}
-	return 0
-}
-
-type ListDeletedResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Entries []*DeletedEntry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Empty on the last page.
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListDeletedResponse) Reset() {
-	*x = ListDeletedResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListDeletedResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListDeletedResponse) ProtoMessage() {}
-
-func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
-func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *ListDeletedResponse) GetEntries() []*DeletedEntry {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-func (x *ListDeletedResponse) GetCursor() []byte {
-	if x != nil {
-		return x.Cursor
-	}
-	return nil
-}
-
 var File_namespacepb_reads_proto protoreflect.FileDescriptor
 
 const file_namespacepb_reads_proto_rawDesc = "" +
@@ -1777,32 +1548,27 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\tis_shared\x18\x01 \x01(\bR\bisShared\x12$\n" +
 	"\x0eis_leader_busy\x18\x02 \x01(\bR\fisLeaderBusy\x121\n" +
 	"\x14shares_confirmations\x18\x03 \x01(\bR\x13sharesConfirmations\x12/\n" +
-	"\x06quorum\x18\x04 \x01(\v2\x17.multiraftpb.ReadQuorumR\x06quorum\"\x85\x02\n" +
+	"\x06quorum\x18\x04 \x01(\v2\x17.multiraftpb.ReadQuorumR\x06quorum\"\xe8\x01\n" +
 	"\rLookupRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x120\n" +
-	"\x06caller\x18\x03 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x12!\n" +
-	"\flease_holder\x18\x04 \x01(\x04R\vleaseHolder\x127\n" +
+	"\x06caller\x18\x03 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x127\n" +
 	"\aoptions\x18\x05 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\x124\n" +
-	"\x05lease\x18\x14 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\"\xab\x02\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05leaseJ\x04\b\x04\x10\x05\"\xe7\x01\n" +
 	"\x0eLookupResponse\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x122\n" +
-	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12!\n" +
-	"\fentry_leased\x18\x03 \x01(\bR\ventryLeased\x12+\n" +
-	"\x11attributes_leased\x18\x04 \x01(\bR\x10attributesLeased\x121\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x121\n" +
 	"\x05hints\x18\x05 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\x123\n" +
-	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"\xe9\x01\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05leaseJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xcc\x01\n" +
 	"\x0fGetInodeRequest\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12!\n" +
-	"\flease_holder\x18\x02 \x01(\x04R\vleaseHolder\x127\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x127\n" +
 	"\aoptions\x18\x03 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\x124\n" +
 	"\x05lease\x18\x14 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\x12.\n" +
-	"\x13ignores_last_unlink\x18\x15 \x01(\bR\x11ignoresLastUnlink\"\xdb\x01\n" +
+	"\x13ignores_last_unlink\x18\x15 \x01(\bR\x11ignoresLastUnlinkJ\x04\b\x02\x10\x03\"\xb4\x01\n" +
 	"\x10GetInodeResponse\x122\n" +
-	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12+\n" +
-	"\x11attributes_leased\x18\x02 \x01(\bR\x10attributesLeased\x121\n" +
+	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x121\n" +
 	"\x05hints\x18\x03 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\x123\n" +
-	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"*\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05leaseJ\x04\b\x02\x10\x03\"*\n" +
 	"\x10GetInodesRequest\x12\x16\n" +
 	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\"I\n" +
 	"\x11GetInodesResponse\x124\n" +
@@ -1878,20 +1644,7 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\x0eis_unpublished\x182 \x01(\bR\risUnpublished\"g\n" +
 	"\x14ListVersionsResponse\x12=\n" +
 	"\bversions\x18\x01 \x03(\v2!.vulcan.namespace.RetainedVersionR\bversions\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\bR\x03end\"\x90\x01\n" +
-	"\x12ListDeletedRequest\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x120\n" +
-	"\x06caller\x18\x04 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\"p\n" +
-	"\fDeletedEntry\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\fR\x04name\x12-\n" +
-	"\x05entry\x18\x02 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x12\x1d\n" +
-	"\n" +
-	"deleted_ns\x18\x03 \x01(\x10R\tdeletedNs\"g\n" +
-	"\x13ListDeletedResponse\x128\n" +
-	"\aentries\x18\x01 \x03(\v2\x1e.vulcan.namespace.DeletedEntryR\aentries\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursorB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
+	"\x03end\x18\x02 \x01(\bR\x03endB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_reads_proto_rawDescOnce sync.Once
@@ -1905,7 +1658,7 @@ func file_namespacepb_reads_proto_rawDescGZIP() []byte {
 	return file_namespacepb_reads_proto_rawDescData
 }
 
-var file_namespacepb_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_namespacepb_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_namespacepb_reads_proto_goTypes = []any{
 	(*ReadOptions)(nil),            // 0: vulcan.namespace.ReadOptions
 	(*ReadHints)(nil),              // 1: vulcan.namespace.ReadHints
@@ -1930,57 +1683,51 @@ var file_namespacepb_reads_proto_goTypes = []any{
 	(*ListVersionsRequest)(nil),    // 20: vulcan.namespace.ListVersionsRequest
 	(*RetainedVersion)(nil),        // 21: vulcan.namespace.RetainedVersion
 	(*ListVersionsResponse)(nil),   // 22: vulcan.namespace.ListVersionsResponse
-	(*ListDeletedRequest)(nil),     // 23: vulcan.namespace.ListDeletedRequest
-	(*DeletedEntry)(nil),           // 24: vulcan.namespace.DeletedEntry
-	(*ListDeletedResponse)(nil),    // 25: vulcan.namespace.ListDeletedResponse
-	(*multiraftpb.ReadQuorum)(nil), // 26: multiraftpb.ReadQuorum
-	(*Caller)(nil),                 // 27: vulcan.namespace.Caller
-	(*LeaseRequest)(nil),           // 28: vulcan.namespace.LeaseRequest
-	(*Entry)(nil),                  // 29: vulcan.namespace.Entry
-	(*InodeState)(nil),             // 30: vulcan.namespace.InodeState
-	(*LeaseUpdate)(nil),            // 31: vulcan.namespace.LeaseUpdate
-	(*Extent)(nil),                 // 32: vulcan.namespace.Extent
-	(*Lock)(nil),                   // 33: vulcan.namespace.Lock
+	(*multiraftpb.ReadQuorum)(nil), // 23: multiraftpb.ReadQuorum
+	(*Caller)(nil),                 // 24: vulcan.namespace.Caller
+	(*LeaseRequest)(nil),           // 25: vulcan.namespace.LeaseRequest
+	(*Entry)(nil),                  // 26: vulcan.namespace.Entry
+	(*InodeState)(nil),             // 27: vulcan.namespace.InodeState
+	(*LeaseUpdate)(nil),            // 28: vulcan.namespace.LeaseUpdate
+	(*Extent)(nil),                 // 29: vulcan.namespace.Extent
+	(*Lock)(nil),                   // 30: vulcan.namespace.Lock
 }
 var file_namespacepb_reads_proto_depIdxs = []int32{
-	26, // 0: vulcan.namespace.ReadHints.quorum:type_name -> multiraftpb.ReadQuorum
-	27, // 1: vulcan.namespace.LookupRequest.caller:type_name -> vulcan.namespace.Caller
+	23, // 0: vulcan.namespace.ReadHints.quorum:type_name -> multiraftpb.ReadQuorum
+	24, // 1: vulcan.namespace.LookupRequest.caller:type_name -> vulcan.namespace.Caller
 	0,  // 2: vulcan.namespace.LookupRequest.options:type_name -> vulcan.namespace.ReadOptions
-	28, // 3: vulcan.namespace.LookupRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	29, // 4: vulcan.namespace.LookupResponse.entry:type_name -> vulcan.namespace.Entry
-	30, // 5: vulcan.namespace.LookupResponse.state:type_name -> vulcan.namespace.InodeState
+	25, // 3: vulcan.namespace.LookupRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	26, // 4: vulcan.namespace.LookupResponse.entry:type_name -> vulcan.namespace.Entry
+	27, // 5: vulcan.namespace.LookupResponse.state:type_name -> vulcan.namespace.InodeState
 	1,  // 6: vulcan.namespace.LookupResponse.hints:type_name -> vulcan.namespace.ReadHints
-	31, // 7: vulcan.namespace.LookupResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	28, // 7: vulcan.namespace.LookupResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
 	0,  // 8: vulcan.namespace.GetInodeRequest.options:type_name -> vulcan.namespace.ReadOptions
-	28, // 9: vulcan.namespace.GetInodeRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	30, // 10: vulcan.namespace.GetInodeResponse.state:type_name -> vulcan.namespace.InodeState
+	25, // 9: vulcan.namespace.GetInodeRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	27, // 10: vulcan.namespace.GetInodeResponse.state:type_name -> vulcan.namespace.InodeState
 	1,  // 11: vulcan.namespace.GetInodeResponse.hints:type_name -> vulcan.namespace.ReadHints
-	31, // 12: vulcan.namespace.GetInodeResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
-	30, // 13: vulcan.namespace.GetInodesResponse.states:type_name -> vulcan.namespace.InodeState
-	27, // 14: vulcan.namespace.ReadDirectoryRequest.caller:type_name -> vulcan.namespace.Caller
+	28, // 12: vulcan.namespace.GetInodeResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	27, // 13: vulcan.namespace.GetInodesResponse.states:type_name -> vulcan.namespace.InodeState
+	24, // 14: vulcan.namespace.ReadDirectoryRequest.caller:type_name -> vulcan.namespace.Caller
 	0,  // 15: vulcan.namespace.ReadDirectoryRequest.options:type_name -> vulcan.namespace.ReadOptions
-	28, // 16: vulcan.namespace.ReadDirectoryRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	29, // 17: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
-	30, // 18: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
+	25, // 16: vulcan.namespace.ReadDirectoryRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	26, // 17: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
+	27, // 18: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
 	9,  // 19: vulcan.namespace.ReadDirectoryResponse.entries:type_name -> vulcan.namespace.DirectoryEntry
-	30, // 20: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
+	27, // 20: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
 	1,  // 21: vulcan.namespace.ReadDirectoryResponse.hints:type_name -> vulcan.namespace.ReadHints
-	31, // 22: vulcan.namespace.ReadDirectoryResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
-	32, // 23: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
-	27, // 24: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
-	33, // 25: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
+	28, // 22: vulcan.namespace.ReadDirectoryResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	29, // 23: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
+	24, // 24: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
+	30, // 25: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
 	18, // 26: vulcan.namespace.TestLockRequest.close_notice:type_name -> vulcan.namespace.CloseNotice
-	33, // 27: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
-	30, // 28: vulcan.namespace.TestLockResponse.state:type_name -> vulcan.namespace.InodeState
+	30, // 27: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
+	27, // 28: vulcan.namespace.TestLockResponse.state:type_name -> vulcan.namespace.InodeState
 	21, // 29: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
-	27, // 30: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
-	29, // 31: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
-	24, // 32: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_reads_proto_init() }
@@ -1997,7 +1744,7 @@ func file_namespacepb_reads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_reads_proto_rawDesc), len(file_namespacepb_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
