@@ -2,6 +2,7 @@ package partition
 
 import (
 	"hash/crc32"
+	"slices"
 	"sort"
 	"unique"
 
@@ -98,4 +99,44 @@ func (l *PackedListing) applyChanges(changes []*namespacepb.DirectoryEntry) (*Pa
 		index, changes = index+len(entries), changes[changeCount:]
 	}
 	return packer.FinishListing()
+}
+
+// mergeListings returns the entries of listings, which have no name in common.
+func mergeListings(listings []*PackedListing) (*PackedListing, error) {
+	if len(listings) == 1 {
+		return listings[0], nil
+	}
+	var packer ListingPacker
+	pending, readCounts := make([][]*namespacepb.DirectoryEntry, len(listings)), make([]int, len(listings))
+	for {
+		// No entry that is still packed precedes bound.
+		var bound *namespacepb.DirectoryEntry
+		for index, listing := range listings {
+			if len(pending[index]) == 0 {
+				var err error
+				if pending[index], err = listing.UnpackPage(readCounts[index]); err != nil {
+					return nil, err
+				}
+				readCounts[index] += len(pending[index])
+			}
+			entries := pending[index]
+			if len(entries) > 0 && (bound == nil || compareNames(entries[len(entries)-1], bound) < 0) {
+				bound = entries[len(entries)-1]
+			}
+		}
+		if bound == nil {
+			return packer.FinishListing()
+		}
+		var merged []*namespacepb.DirectoryEntry
+		for index, entries := range pending {
+			count := sort.Search(len(entries), func(entryIndex int) bool {
+				return compareNames(entries[entryIndex], bound) > 0
+			})
+			merged, pending[index] = append(merged, entries[:count]...), entries[count:]
+		}
+		slices.SortFunc(merged, compareNames)
+		if err := packer.AddEntries(merged); err != nil {
+			return nil, err
+		}
+	}
 }

@@ -1,79 +1,124 @@
 package partition
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// ReadWholeListing is UpdateListing for a directory of any size, without a previous listing. It reads the changes
-// after each page, so that the leaders' logs need not cover the whole call. If they still lack one, it gives
-// ErrChangesLost.
+// maxPagesPerRound bounds the time for which one partition delays the next read of the others' change logs.
+const maxPagesPerRound = 8
+
+// ReadWholeListing is UpdateListing for a directory of any size, without a previous listing. It lists each partition
+// independently, so a split or a lost change log repeats no page of the others. It gives ErrChangesLost if one
+// partition needs more than maxFullListings.
 func (r *Router) ReadWholeListing(ctx context.Context, directory uint64) (*PackedListing, error) {
-	changes := changeReader{router: r, directory: directory, byName: make(map[string]*namespacepb.DirectoryEntry)}
-	round, err := changes.readRound(ctx, false)
-	if err != nil {
-		return nil, err
+	var readers sync.Map
+	getReader := func(inode uint64) *partitionReader {
+		reader, _ := readers.LoadOrStore(inode, &partitionReader{router: r, inode: inode})
+		return reader.(*partitionReader)
 	}
-	var packer ListingPacker
-	for request, isComplete := (&namespacepb.ReadDirectoryRequest{Directory: directory}), false; !isComplete; {
-		page, err := r.ReadDirectory(ctx, request)
-		if err != nil {
+	var previousRound []*namespacepb.ReadChangesResponse
+	for {
+		layout, round, err := readPartitions(ctx, r, directory,
+			func(inode uint64, layout *namespacepb.PartitionLayout) (*namespacepb.ReadChangesResponse, error) {
+				return getReader(inode).readRound(ctx, layout)
+			})
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		if isComplete = page.End; !isComplete {
-			request.AfterName = page.Entries[len(page.Entries)-1].Name
-		}
-		round, err = changes.readRound(ctx, true)
-		if err := cmp.Or(err, packer.AddEntries(page.Entries)); err != nil {
-			return nil, err
-		}
-	}
-	if slices.ContainsFunc(round, hasChanges) {
-		nextRound, err := changes.readRound(ctx, false)
-		if err != nil {
-			return nil, err
-		}
-		for _, rollback := range listRollbacks(round, nextRound) {
-			changes.byName[string(rollback.Name)] = rollback
+		case slices.Contains(round, nil):
+			previousRound = nil
+		case previousRound == nil && slices.ContainsFunc(round, hasChanges):
+			previousRound = round
+		default:
+			for _, rollback := range listRollbacks(previousRound, round) {
+				getReader(layout.LocateName(rollback.Name)).byName[string(rollback.Name)] = rollback
+			}
+			listings, err := readEach(r, layout.ListInodes(),
+				func(inode uint64) (*PackedListing, error) { return getReader(inode).finishListing() })
+			if err != nil {
+				return nil, err
+			}
+			return mergeListings(listings)
 		}
 	}
-	if err := packer.flushPage(); err != nil {
-		return nil, err
-	}
-	return packer.listing.applyChanges(slices.SortedFunc(maps.Values(changes.byName), compareNames))
 }
 
-// changeReader follows the change logs of a directory and its partitions.
-type changeReader struct {
-	router    *Router
-	directory uint64
-	// cursors is nil before the first round.
-	cursors map[uint64]*namespacepb.ChangeCursor
-	// byName has the last recorded change of each name.
+// partitionReader lists the entries that one directory inode or partition stores, and follows its change log.
+type partitionReader struct {
+	router       *Router
+	inode        uint64
+	listingCount int
+
+	packer     ListingPacker
+	afterName  []byte
+	isComplete bool
+
+	// latest is the last response of ReadChanges. byName has the last change of each name in the earlier ones.
+	latest *namespacepb.ReadChangesResponse
 	byName map[string]*namespacepb.DirectoryEntry
 }
 
-// readRound makes one ReadChanges call for each partition. recordsChanges adds the results to byName.
-func (c *changeReader) readRound(ctx context.Context, recordsChanges bool) ([]*namespacepb.ReadChangesResponse, error) {
-	layout, round, err := readPartitions(ctx, c.router, c.directory,
-		func(inode uint64, layout *namespacepb.PartitionLayout) (*namespacepb.ReadChangesResponse, error) {
-			return c.router.readChanges(ctx, inode, layout, c.cursors[inode])
-		})
+// readRound returns the response of one ReadChanges call if the partition needs no further page. Otherwise it reads
+// pages and returns nil. It reads the changes before each page, so that the log need not cover the whole listing.
+func (p *partitionReader) readRound(
+	ctx context.Context, layout *namespacepb.PartitionLayout,
+) (*namespacepb.ReadChangesResponse, error) {
+	for range maxPagesPerRound {
+		if err := p.readChanges(ctx, layout); err != nil || p.isComplete {
+			return p.latest, err
+		}
+		if err := p.readPage(ctx, layout); err != nil || p.isComplete {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func (p *partitionReader) readChanges(ctx context.Context, layout *namespacepb.PartitionLayout) error {
+	response, err := p.router.readChanges(ctx, p.inode, layout, p.latest.GetCursor())
+	switch {
+	case err != nil:
+		return err
+	case p.latest != nil && !response.NeedsListing:
+		for _, change := range p.latest.Changes {
+			p.byName[string(change.Name)] = change
+		}
+	case p.listingCount == maxFullListings:
+		return ErrChangesLost
+	default:
+		p.listingCount++
+		p.packer, p.afterName, p.isComplete = ListingPacker{}, nil, false
+		p.byName = make(map[string]*namespacepb.DirectoryEntry)
+	}
+	p.latest = response
+	return nil
+}
+
+func (p *partitionReader) readPage(ctx context.Context, layout *namespacepb.PartitionLayout) error {
+	page, err := p.router.shards.ReadDirectory(ctx, &namespacepb.ReadDirectoryRequest{
+		Directory: p.inode, IsPartitionRead: layout.IsSplit(), AfterName: p.afterName,
+	})
+	if err != nil {
+		return err
+	}
+	if p.isComplete = page.End; !p.isComplete {
+		p.afterName = page.Entries[len(page.Entries)-1].Name
+	}
+	return p.packer.AddEntries(page.Entries)
+}
+
+// finishListing returns the pages with byName applied.
+func (p *partitionReader) finishListing() (*PackedListing, error) {
+	packer := p.packer
+	p.packer = ListingPacker{} // The pages that applyChanges replaces become garbage.
+	pages, err := packer.FinishListing()
 	if err != nil {
 		return nil, err
 	}
-	if c.cursors != nil && slices.ContainsFunc(round, (*namespacepb.ReadChangesResponse).GetNeedsListing) {
-		return nil, ErrChangesLost
-	}
-	var changes []*namespacepb.DirectoryEntry
-	if changes, c.cursors = collectRound(layout, round); recordsChanges {
-		for _, change := range changes {
-			c.byName[string(change.Name)] = change
-		}
-	}
-	return round, nil
+	return pages.applyChanges(slices.SortedFunc(maps.Values(p.byName), compareNames))
 }
