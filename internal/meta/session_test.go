@@ -1,6 +1,8 @@
 package meta_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,4 +62,44 @@ func TestSessionsRefuseClientsBeforeOldestPeerRelease(t *testing.T) {
 		})
 		require.ErrorContains(t, err, "upgrade it to release 0.6.0")
 	}
+}
+
+func TestG4NewLeaderContinuesTheTimerOfAnIdleSession(t *testing.T) {
+	c := startCluster(t, meta.Options{SessionTimeout: 20 * time.Second})
+	ctx, incarnation := t.Context(), c.admin.GetMap().Record().GetIncarnation()
+	const format = uint32(version.NewestFormat)
+	c.openSession(c.admin) // Without a session that renews, the leader would detect an outage.
+	var renewals []*controlpb.RenewSessionRequest
+	for nonce := range uint64(2) {
+		request := &controlpb.OpenSessionRequest{
+			Name: fmt.Sprint("idle", nonce), Nonce: nonce, Incarnation: incarnation, NewestFormat: format,
+		}
+		response, err := controlclient.Call(ctx, c.admin, controlpb.OpenSession, request)
+		require.NoError(t, err)
+		renewals = append(renewals, &controlpb.RenewSessionRequest{
+			SessionId: response.SessionId, Incarnation: incarnation, NewestFormat: format,
+		})
+	}
+	waitForStatus := func(condition func(*controlpb.Status) bool) {
+		require.Eventually(t, func() bool {
+			status, err := c.admin.GetStatus(ctx)
+			return err == nil && condition(status)
+		}, 4*waitTimeout, waitInterval)
+	}
+	waitForStatus(func(status *controlpb.Status) bool { return strings.Contains(status.String(), "idle1") })
+
+	// Both idle times are logged. The leader stops directly after it has acknowledged a renewal of the second session.
+	for index := 0; ; index = (index + 1) % len(c.addresses) {
+		_, err := controlpb.RenewSession.Call(ctx, c.admin.Endpoint().Pool, c.addresses[index], renewals[1])
+		if err == nil {
+			c.stopNode[index]()
+			break
+		}
+		require.True(t, fserr.Is(err, fserr.NotLeader), "%v", err)
+	}
+	waitForStatus(func(status *controlpb.Status) bool { return status.SessionCount < 3 })
+	_, err := controlclient.Call(ctx, c.admin, controlpb.RenewSession, renewals[1])
+	require.NoError(t, err)
+	_, err = controlclient.Call(ctx, c.admin, controlpb.RenewSession, renewals[0])
+	require.True(t, fserr.Is(err, fserr.SessionExpired), "%v", err)
 }

@@ -60,6 +60,8 @@ type leader struct {
 	// storageFaults and avoidance are replaced at each tick.
 	storageFaults watch.Value[nodehealth.FaultRecords]
 	avoidance     watch.Value[nodehealth.Avoidance]
+	// idleTimesMu orders the log entries with controlpb.IdleTimes.
+	idleTimesMu sync.Mutex
 	// joinMu is shared by joins, and exclusive for mergeLostRevocations.
 	joinMu sync.RWMutex
 	// links outlives the term.
@@ -115,6 +117,11 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 			return
 		}
 	}
+	for err := l.inheritIdleTimes(); err != nil; err = l.inheritIdleTimes() {
+		if l.logFailure("inherit the idle times of sessions", err); !ctxtime.Sleep(ctx, tickInterval) {
+			return
+		}
+	}
 	l.logger.Info("leading the control group", "term", term, "map_version", l.getMap().Version)
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
@@ -124,6 +131,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		l.runReplacementChecks,
 		l.runMapEdits,
 		l.runSessionEnds,
+		l.runIdleTimeLogging,
 		l.runCollector,
 		l.runUsageAggregation,
 		l.runQuotaCleanup,

@@ -65,5 +65,5 @@ func (l *leader) receiveRelayedRenewals(
 	_ context.Context, request *controlpb.RelayRenewalsRequest,
 ) (*controlpb.RelayRenewalsResponse, error) {
 	l.sessions.RecordRelayedRenewals(request.SessionIds, l.getElapsed())
-	return &controlpb.RelayRenewalsResponse{}, nil
+	return &controlpb.RelayRenewalsResponse{}, l.clearLoggedIdleTimes(request.SessionIds...)
 }

@@ -97,6 +97,9 @@ func (l *leader) renewSession(
 	l.sessions.RecordRenewal(id, ids.Epoch(request.OldestEpoch), l.getElapsed())
 	l.sessions.StartRenewalCall(id, l.getElapsed())
 	defer func() { l.sessions.FinishRenewalCall(id, l.getElapsed()) }()
+	if err := l.clearLoggedIdleTimes(request.SessionId); err != nil {
+		return nil, err
+	}
 	pollCtx, release := l.censuses.ObserveRenewal(ctx, request)
 	defer release()
 	current, err := l.waitForView(pollCtx, request.WaitNanoseconds, func(current view) bool {

@@ -53,6 +53,7 @@ type state struct {
 	adoptionEpoch uint64
 	sessions      map[ids.SessionID]*controlpb.SessionRecord
 	nonces        map[uint64]ids.SessionID
+	idleTimes     loggedIdleTimes
 }
 
 func makeKey(tag byte) []byte {
@@ -95,6 +96,7 @@ func (s *state) Load(reader pebble.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sessions, s.nonces = make(map[ids.SessionID]*controlpb.SessionRecord), make(map[uint64]ids.SessionID)
+	s.idleTimes = loggedIdleTimes{}
 	counters := &controlpb.Counters{FormatVersion: uint32(version.Format1), Epoch: uint64(ids.FirstEpoch)}
 	var clusterMap *controlpb.ClusterMap
 	err := errors.Join(
@@ -124,6 +126,7 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.idleTimes.observeCommand(index, command.IdleTimes)
 	next := s.view.Load()
 	switch operation := command.Operation.(type) {
 	case *controlpb.Command_UpdateMap:

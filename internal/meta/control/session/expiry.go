@@ -28,7 +28,7 @@ func (t *Tracker) FindExpired(
 	for _, id := range live {
 		report := t.getReportLocked(id, now)
 		idleTime := now - max(report.renewedAt, report.relayedAt, t.isolatedAt)
-		if min(idleTime, now-t.outageAt) > timeout || idleTime > outageTimeoutFactor*timeout {
+		if t.getExpiryTimerLocked(report, now, timeout) > timeout || idleTime > outageTimeoutFactor*timeout {
 			expired = append(expired, uint64(id))
 		}
 	}
@@ -36,12 +36,21 @@ func (t *Tracker) FindExpired(
 	return expired
 }
 
+// getExpiryTimerLocked returns the session's idle time since the last outage.
+func (t *Tracker) getExpiryTimerLocked(report *sessionReport, now, timeout time.Duration) time.Duration {
+	idleTime := report.getIdleTime(now, timeout)
+	if outageAt := max(t.isolatedAt, t.outageAt); outageAt > 0 {
+		return min(idleTime, now-outageAt)
+	}
+	return idleTime
+}
+
 func (t *Tracker) detectOutageLocked(
 	live []ids.SessionID, now, timeout time.Duration, isStorageUnreachable bool,
 ) {
 	overdueCount := 0
 	for _, id := range live {
-		if report := t.getReportLocked(id, now); now-max(report.renewedAt, report.relayedAt) > timeout/2 {
+		if t.getReportLocked(id, now).getIdleTime(now, timeout) > timeout/2 {
 			overdueCount++
 		}
 	}

@@ -80,7 +80,7 @@ func (t *Tracker) ListUnresponsive(now, timeout, renewalWait time.Duration) (ove
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for id, report := range t.reports {
-		if now-max(report.renewedAt, report.relayedAt) > timeout/2 {
+		if report.getIdleTime(now, timeout) > timeout/2 {
 			overdue = append(overdue, id)
 		} else if report.lateDuration > renewalWait {
 			late = append(late, id)

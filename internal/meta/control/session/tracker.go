@@ -12,9 +12,11 @@ import (
 // Tracker holds what live sessions have reported to one leader. Times are
 // readings of the leader's clock.
 type Tracker struct {
-	// mu guards reports and its values.
+	// mu guards the other fields, and the values of reports.
 	mu      sync.Mutex
 	reports map[ids.SessionID]*sessionReport
+	// logged has the sessions of the last committed LogIdleTimes, and of those that began after it.
+	logged map[ids.SessionID]bool
 	// isolatedAt is the last time at which no session and no storage node reached
 	// the leader, and outageAt the last at which many sessions were overdue.
 	isolatedAt, outageAt time.Duration
@@ -27,13 +29,15 @@ type sessionReport struct {
 	renewedAt   time.Duration
 	// relayedAt is the time of the last renewal that another metadata node relayed.
 	relayedAt time.Duration
+	// inheritedIdleTime is from earlier leaders. It is 0 after a renewal.
+	inheritedIdleTime time.Duration
 	// currentAt is the last time at which the lag was at most maxEpochLag.
 	currentAt time.Duration
 }
 
 // NewTracker returns a tracker to which no session has reported.
 func NewTracker() *Tracker {
-	return &Tracker{reports: make(map[ids.SessionID]*sessionReport)}
+	return &Tracker{reports: make(map[ids.SessionID]*sessionReport), logged: make(map[ids.SessionID]bool)}
 }
 
 // getReportLocked returns the report of a session, whose timers start now if it
@@ -53,7 +57,7 @@ func (t *Tracker) RecordRenewal(id ids.SessionID, oldestEpoch ids.Epoch, now tim
 	defer t.mu.Unlock()
 	report := t.getReportLocked(id, now)
 	report.oldestEpoch = max(report.oldestEpoch, oldestEpoch)
-	report.renewedAt = now
+	report.renewedAt, report.inheritedIdleTime = now, 0
 }
 
 // RecordRelayedRenewals records that sessions have reached another metadata node.
@@ -62,7 +66,7 @@ func (t *Tracker) RecordRelayedRenewals(sessions []uint64, now time.Duration) {
 	defer t.mu.Unlock()
 	for _, id := range sessions {
 		if report := t.reports[ids.SessionID(id)]; report != nil {
-			report.relayedAt = now
+			report.relayedAt, report.inheritedIdleTime = now, 0
 		}
 	}
 }

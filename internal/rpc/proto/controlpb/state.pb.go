@@ -39,7 +39,9 @@ type Command struct {
 	//	*Command_RecordNames
 	//	*Command_CompleteRecovery
 	//	*Command_RecordDiskCache
-	Operation     isCommand_Operation `protobuf_oneof:"operation"`
+	Operation isCommand_Operation `protobuf_oneof:"operation"`
+	// Only with an empty forget_sessions. It changes no stored record, so a release may ignore it.
+	IdleTimes     *IdleTimes `protobuf:"bytes,50,opt,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *Command) GetRecordDiskCache() *DiskCache {
 	return nil
 }
 
+func (x *Command) GetIdleTimes() *IdleTimes {
+	if x != nil {
+		return x.IdleTimes
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -273,6 +282,112 @@ func (*Command_CompleteRecovery) isCommand_Operation() {}
 
 func (*Command_RecordDiskCache) isCommand_Operation() {}
 
+// IdleTimes lets the next control leader continue the expiry timers. It replaces the previous IdleTimes.
+type IdleTimes struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions []*IdleSession         `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// A new leader takes over the previous IdleTimes, if its direct predecessor logged that. sessions is empty.
+	IsInheritance bool `protobuf:"varint,2,opt,name=is_inheritance,json=isInheritance,proto3" json:"is_inheritance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdleTimes) Reset() {
+	*x = IdleTimes{}
+	mi := &file_controlpb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdleTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdleTimes) ProtoMessage() {}
+
+func (x *IdleTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdleTimes.ProtoReflect.Descriptor instead.
+func (*IdleTimes) Descriptor() ([]byte, []int) {
+	return file_controlpb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IdleTimes) GetSessions() []*IdleSession {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *IdleTimes) GetIsInheritance() bool {
+	if x != nil {
+		return x.IsInheritance
+	}
+	return false
+}
+
+type IdleSession struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Nanoseconds   int64                  `protobuf:"varint,2,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdleSession) Reset() {
+	*x = IdleSession{}
+	mi := &file_controlpb_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdleSession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdleSession) ProtoMessage() {}
+
+func (x *IdleSession) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdleSession.ProtoReflect.Descriptor instead.
+func (*IdleSession) Descriptor() ([]byte, []int) {
+	return file_controlpb_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *IdleSession) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *IdleSession) GetNanoseconds() int64 {
+	if x != nil {
+		return x.Nanoseconds
+	}
+	return 0
+}
+
 // Adoption gives a new cluster the identity and the storage nodes of a backup.
 type Adoption struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -285,7 +400,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_controlpb_state_proto_msgTypes[1]
+	mi := &file_controlpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +412,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[1]
+	mi := &file_controlpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +425,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{1}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Adoption) GetMap() *ClusterMap {
@@ -340,7 +455,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_controlpb_state_proto_msgTypes[2]
+	mi := &file_controlpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +467,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[2]
+	mi := &file_controlpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +480,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{2}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Recovery) GetFloor() uint64 {
@@ -391,7 +506,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_controlpb_state_proto_msgTypes[3]
+	mi := &file_controlpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +518,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[3]
+	mi := &file_controlpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +531,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionList) GetIds() []uint64 {
@@ -444,7 +559,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_controlpb_state_proto_msgTypes[4]
+	mi := &file_controlpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +571,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[4]
+	mi := &file_controlpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +584,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{4}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Counters) GetFormatVersion() uint32 {
@@ -532,7 +647,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_controlpb_state_proto_msgTypes[5]
+	mi := &file_controlpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +659,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[5]
+	mi := &file_controlpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +672,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{5}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SessionRecord) GetId() uint64 {
@@ -613,7 +728,7 @@ var File_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x1bcontrolpb/disk_caches.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xa0\x06\n" +
+	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x1bcontrolpb/disk_caches.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xda\x06\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"update_map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\tupdateMap\x12G\n" +
@@ -629,8 +744,16 @@ const file_controlpb_state_proto_rawDesc = "" +
 	"\frecord_names\x18\n" +
 	" \x01(\v2\".vulcan.control.RecordNamesRequestH\x00R\vrecordNames\x12G\n" +
 	"\x11complete_recovery\x18\f \x01(\v2\x18.vulcan.control.RecoveryH\x00R\x10completeRecovery\x12G\n" +
-	"\x11record_disk_cache\x18( \x01(\v2\x19.vulcan.control.DiskCacheH\x00R\x0frecordDiskCacheB\v\n" +
-	"\toperation\"N\n" +
+	"\x11record_disk_cache\x18( \x01(\v2\x19.vulcan.control.DiskCacheH\x00R\x0frecordDiskCache\x128\n" +
+	"\n" +
+	"idle_times\x182 \x01(\v2\x19.vulcan.control.IdleTimesR\tidleTimesB\v\n" +
+	"\toperation\"k\n" +
+	"\tIdleTimes\x127\n" +
+	"\bsessions\x18\x01 \x03(\v2\x1b.vulcan.control.IdleSessionR\bsessions\x12%\n" +
+	"\x0eis_inheritance\x18\x02 \x01(\bR\risInheritance\"?\n" +
+	"\vIdleSession\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
+	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"N\n" +
 	"\bAdoption\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"B\n" +
@@ -667,38 +790,42 @@ func file_controlpb_state_proto_rawDescGZIP() []byte {
 	return file_controlpb_state_proto_rawDescData
 }
 
-var file_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_controlpb_state_proto_goTypes = []any{
 	(*Command)(nil),            // 0: vulcan.control.Command
-	(*Adoption)(nil),           // 1: vulcan.control.Adoption
-	(*Recovery)(nil),           // 2: vulcan.control.Recovery
-	(*SessionList)(nil),        // 3: vulcan.control.SessionList
-	(*Counters)(nil),           // 4: vulcan.control.Counters
-	(*SessionRecord)(nil),      // 5: vulcan.control.SessionRecord
-	(*ClusterMap)(nil),         // 6: vulcan.control.ClusterMap
-	(*OpenSessionRequest)(nil), // 7: vulcan.control.OpenSessionRequest
-	(*GCCycle)(nil),            // 8: vulcan.control.GCCycle
-	(*RecordNamesRequest)(nil), // 9: vulcan.control.RecordNamesRequest
-	(*DiskCache)(nil),          // 10: vulcan.control.DiskCache
+	(*IdleTimes)(nil),          // 1: vulcan.control.IdleTimes
+	(*IdleSession)(nil),        // 2: vulcan.control.IdleSession
+	(*Adoption)(nil),           // 3: vulcan.control.Adoption
+	(*Recovery)(nil),           // 4: vulcan.control.Recovery
+	(*SessionList)(nil),        // 5: vulcan.control.SessionList
+	(*Counters)(nil),           // 6: vulcan.control.Counters
+	(*SessionRecord)(nil),      // 7: vulcan.control.SessionRecord
+	(*ClusterMap)(nil),         // 8: vulcan.control.ClusterMap
+	(*OpenSessionRequest)(nil), // 9: vulcan.control.OpenSessionRequest
+	(*GCCycle)(nil),            // 10: vulcan.control.GCCycle
+	(*RecordNamesRequest)(nil), // 11: vulcan.control.RecordNamesRequest
+	(*DiskCache)(nil),          // 12: vulcan.control.DiskCache
 }
 var file_controlpb_state_proto_depIdxs = []int32{
-	6,  // 0: vulcan.control.Command.update_map:type_name -> vulcan.control.ClusterMap
-	7,  // 1: vulcan.control.Command.open_session:type_name -> vulcan.control.OpenSessionRequest
-	3,  // 2: vulcan.control.Command.end_sessions:type_name -> vulcan.control.SessionList
-	3,  // 3: vulcan.control.Command.forget_sessions:type_name -> vulcan.control.SessionList
-	8,  // 4: vulcan.control.Command.complete_cycle:type_name -> vulcan.control.GCCycle
-	1,  // 5: vulcan.control.Command.adopt_cluster:type_name -> vulcan.control.Adoption
-	6,  // 6: vulcan.control.Command.raise_cluster_version:type_name -> vulcan.control.ClusterMap
-	9,  // 7: vulcan.control.Command.record_names:type_name -> vulcan.control.RecordNamesRequest
-	2,  // 8: vulcan.control.Command.complete_recovery:type_name -> vulcan.control.Recovery
-	10, // 9: vulcan.control.Command.record_disk_cache:type_name -> vulcan.control.DiskCache
-	6,  // 10: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
-	8,  // 11: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 0: vulcan.control.Command.update_map:type_name -> vulcan.control.ClusterMap
+	9,  // 1: vulcan.control.Command.open_session:type_name -> vulcan.control.OpenSessionRequest
+	5,  // 2: vulcan.control.Command.end_sessions:type_name -> vulcan.control.SessionList
+	5,  // 3: vulcan.control.Command.forget_sessions:type_name -> vulcan.control.SessionList
+	10, // 4: vulcan.control.Command.complete_cycle:type_name -> vulcan.control.GCCycle
+	3,  // 5: vulcan.control.Command.adopt_cluster:type_name -> vulcan.control.Adoption
+	8,  // 6: vulcan.control.Command.raise_cluster_version:type_name -> vulcan.control.ClusterMap
+	11, // 7: vulcan.control.Command.record_names:type_name -> vulcan.control.RecordNamesRequest
+	4,  // 8: vulcan.control.Command.complete_recovery:type_name -> vulcan.control.Recovery
+	12, // 9: vulcan.control.Command.record_disk_cache:type_name -> vulcan.control.DiskCache
+	1,  // 10: vulcan.control.Command.idle_times:type_name -> vulcan.control.IdleTimes
+	2,  // 11: vulcan.control.IdleTimes.sessions:type_name -> vulcan.control.IdleSession
+	8,  // 12: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
+	10, // 13: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_state_proto_init() }
@@ -730,7 +857,7 @@ func file_controlpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_state_proto_rawDesc), len(file_controlpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
