@@ -110,16 +110,15 @@ func checkAddresses(addresses ...string) error {
 	return nil
 }
 
-// newReadThroughCache returns the memory cache from which the node serves the
-// hot blocks of other nodes. Its copies never count as replicas (B4).
-func (node *Node) newReadThroughCache() *blockcache.Cache {
-	return blockcache.New(blockclient.New(blockclient.Options{
+// newPeerClient returns the client with which the node reads and checks the copies of other nodes.
+func (node *Node) newPeerClient() *blockclient.Client {
+	return blockclient.New(blockclient.Options{
 		Pool:             node.options.Endpoint.Pool,
 		Maps:             node.control,
 		Timeout:          readThroughTimeout,
 		RefusesRedirects: true,
 		Logger:           node.options.Logger,
-	}), blockcache.Options{})
+	})
 }
 
 func (node *Node) handleGetCached(

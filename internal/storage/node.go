@@ -24,6 +24,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
+	"github.com/vulcan-fs/vulcan/internal/cluster/blockclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
@@ -89,8 +90,10 @@ type Node struct {
 
 	metadataRecord metadataRecord
 
-	slowNodes   placement.SlowNodes
-	hotBlocks   redirect.Tracker
+	slowNodes placement.SlowNodes
+	hotBlocks redirect.Tracker
+	peers     *blockclient.Client
+	// readThrough caches the hot blocks of other nodes in memory. Its copies never count as replicas (B4).
 	readThrough *blockcache.Cache
 
 	activeGetCount atomic.Int32
@@ -154,7 +157,8 @@ func Start(options Options) (*Node, error) {
 		return nil, err
 	}
 	node.unannouncedChange.Store(node.store.WatchDisks())
-	node.readThrough = node.newReadThroughCache()
+	node.peers = node.newPeerClient()
+	node.readThrough = blockcache.New(node.peers, blockcache.Options{})
 	node.registerGauges()
 	node.registerHandlers()
 	clustertime.ServeClock(options.Endpoint)
@@ -232,13 +236,14 @@ func (node *Node) newMembership(registration *controlclient.Registration) *membe
 		&node.slowNodes)
 	member.coder = node.newCoder(registration, member)
 	member.repairer = repair.New(repair.Options{
-		Coder:     member.coder,
-		NodeID:    registration.NodeID(),
-		Store:     node.store,
-		Maps:      node.control,
-		Pool:      node.options.Endpoint.Pool,
-		Throttle:  node.throttle,
-		SlowNodes: &node.slowNodes,
+		Coder:       member.coder,
+		NodeID:      registration.NodeID(),
+		Store:       node.store,
+		Maps:        node.control,
+		Pool:        node.options.Endpoint.Pool,
+		Throttle:    node.throttle,
+		SlowNodes:   &node.slowNodes,
+		CheckSpread: node.peers.CheckSpread,
 		FindGarbage: func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error) {
 			cycle, _ := registration.WatchCycle()
 			return sweeper.FindGarbage(ctx, cycle, blocks)

@@ -56,6 +56,7 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 		report.RequestedBlockCount, report.AuditedVersion = uint64(status.RequestedCount), uint64(status.AuditedVersion)
 		report.UnavailableBlockCount = uint64(status.UnavailableCount)
 		report.HandoffBlockCount = uint64(status.HandoffCount)
+		report.FallbackWriteCount, report.SpreadWriteCount = member.repairer.GetFallbackWriteCounts()
 		report.Transfers, report.Coding = member.peerProber.ListReports(), member.coder.GetReport()
 	}
 	report.DegradedBlockCount += uint64(usage.UnverifiedCount)

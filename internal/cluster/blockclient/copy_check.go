@@ -27,6 +27,9 @@ const (
 type CopyRequest struct {
 	// Blocks needs only Hash and BlockLength.
 	Blocks []block.Range
+	// MinStamps is nil, or has the stamp of the caller's last Put or Stamp of each block. An older copy does not count,
+	// because it may be garbage that its node has yet to sweep.
+	MinStamps []ids.Epoch
 	// Epoch is the stamp of added copies. The existing copies keep theirs.
 	Epoch ids.Epoch
 	// CopyCachedBlock, if not nil, returns a block in a bufpool buffer without I/O, or else nil.
@@ -50,6 +53,9 @@ type CopyResult struct {
 func (c *Client) ConfirmCopies(ctx context.Context, request CopyRequest) (CopyResult, error) {
 	check := c.newCopyCheck(request.Blocks, cmp.Or(c.maxWriteEpoch.Load(), math.MaxUint64))
 	check.restorer = &restorer{check: check, request: request}
+	for index, stamp := range request.MinStamps {
+		check.blocks[index].minStamp = stamp
+	}
 	check.run(ctx)
 	result := CopyResult{HasCopies: make([]bool, len(check.blocks)), CheckTime: check.restorer.startTime}
 	for index := range check.blocks {
@@ -82,6 +88,8 @@ type copyCheck struct {
 	minFragmentStamp uint64
 	// restorer is nil if the check adds no copies.
 	restorer *restorer
+	// requiresAllDomains makes copies that share a domain count once even while another domain is unreachable.
+	requiresAllDomains bool
 
 	blocks      []checkedBlock
 	unsafeCount int
@@ -94,7 +102,9 @@ type copyCheck struct {
 // checkedBlock is what the nodes have shown of one block.
 type checkedBlock struct {
 	block.Range
-	isSafe bool
+	// minStamp is the lowest stamp of a copy that counts.
+	minStamp ids.Epoch
+	isSafe   bool
 	// pending has the queries that have not answered for this block.
 	pending []*nodeQuery
 	// holders have shown a copy, and spares have shown none. hasFragment ignores the fragment's stamp.
@@ -189,7 +199,8 @@ func (check *copyCheck) run(ctx context.Context) {
 
 // takeFirstNodes returns the expected holders of checked, or all candidates if one of those is known to be slow.
 func (check *copyCheck) takeFirstNodes(checked *checkedBlock) []*placement.Node {
-	holders := check.client.locations.listExpectedHolders(check.clusterMap, checked.Hash)
+	holders := slices.DeleteFunc(check.client.locations.listExpectedHolders(check.clusterMap, checked.Hash),
+		func(node *placement.Node) bool { return containsNode(checked.holders, node) })
 	if check.client.containsSlowNode(holders) {
 		return check.takeUnaskedCandidates(checked)
 	}
@@ -295,7 +306,7 @@ func (check *copyCheck) recordAnswer(answer checkAnswer) {
 }
 
 func (check *copyCheck) addReplica(checked *checkedBlock, node *placement.Node, replica *storagepb.Replica) {
-	if replica.State == storagepb.ReplicaState_REPLICA_STATE_PRESENT {
+	if replica.State == storagepb.ReplicaState_REPLICA_STATE_PRESENT && ids.Epoch(replica.Stamp) >= checked.minStamp {
 		checked.holders = append(checked.holders, node)
 	} else {
 		checked.spares = append(checked.spares, node)

@@ -159,6 +159,16 @@ func (m *Map) AreRedundant(a, b *Node) bool {
 	return a.ID == b.ID || a.SharesDomain(b) && m.DomainCount() >= CopyCount
 }
 
+// CountIndependentCopies returns the number of holders that are not redundant with an earlier one.
+func (m *Map) CountIndependentCopies(holders []*Node) (count int) {
+	for index, holder := range holders {
+		if !slices.ContainsFunc(holders[:index], func(other *Node) bool { return m.AreRedundant(holder, other) }) {
+			count++
+		}
+	}
+	return count
+}
+
 // GetStorageNodes returns the storage nodes that are not removed, by id.
 func (m *Map) GetStorageNodes() []*Node {
 	return slices.DeleteFunc(slices.Clone(m.nodes), isRemoved)

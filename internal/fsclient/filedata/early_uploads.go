@@ -84,6 +84,7 @@ func (s *Store) restoreCopies(ctx context.Context, sources []*blockSource) (chec
 	}
 	for index, source := range sources {
 		request.Blocks[index] = block.Range{Hash: source.hash, BlockLength: source.length}
+		request.MinStamps = append(request.MinStamps, ids.Epoch(source.stamp.Load()))
 	}
 	pin, err := s.retryUnderNewPins(ctx, func(epoch ids.Epoch) error {
 		request.Epoch = epoch

@@ -86,6 +86,9 @@ func (repairer *Repairer) ObserveWrite(group placement.Group) {
 	}
 	// The block may lack a failure domain (B1), or readers find this copy only through an older map (B3).
 	repairer.MarkDirty(group)
+	if clusterMap.DomainCount() >= placement.CopyCount {
+		repairer.fallbackWrites.addWrite(group)
+	}
 }
 
 // isFirstOfItsDomain reports whether this node is among candidates, and no earlier one shares its failure domain.

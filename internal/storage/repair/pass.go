@@ -244,21 +244,27 @@ func (result *groupResult) addUnfinished(isDeferred, isDegraded, isPending bool)
 	}
 }
 
-// isDegraded reports whether a block is known to have too few good copies. An
-// unreachable owner is presumed to have one until the map replaces it. While the
+// isDegraded reports whether a block is known to have too few good copies, without redundant
+// ones (B1). An unreachable owner is presumed to have one until the map replaces it. While the
 // map defers that, the block needs outageCopyCount copies on the other nodes.
 func (pass *pass) isDegraded(task *task) bool {
-	count, requiredCount := task.countCopies(), len(task.owners)
+	holders, requiredCount := make([]*placement.Node, 0, placement.CandidateCount), len(task.owners)
 	for _, owner := range task.owners {
-		switch {
-		case owner.isStored:
-		case owner.IsOutDeferred:
+		if !owner.isStored && owner.IsOutDeferred {
 			requiredCount = min(requiredCount, outageCopyCount)
-		case pass.isUnreachable(owner.recipient):
-			count++
+		} else if owner.isStored || pass.isUnreachable(owner.recipient) {
+			holders = append(holders, owner.Node)
 		}
 	}
-	return count < requiredCount
+	for _, fallback := range task.fallbacks {
+		if fallback.isStored {
+			holders = append(holders, fallback.Node)
+		}
+	}
+	if task.isSurplus && !task.Corrupt {
+		holders = append(holders, pass.clusterMap.GetStorageNode(pass.options.NodeID))
+	}
+	return pass.clusterMap.CountIndependentCopies(holders) < requiredCount
 }
 
 // removeGarbage leaves garbage to the sweep. Otherwise a node that has not
@@ -268,12 +274,12 @@ func (pass *pass) removeGarbage(ctx context.Context, tasks []*task) []*task {
 	return slices.DeleteFunc(tasks, func(task *task) bool { return garbage[task.Hash] })
 }
 
-func (pass *pass) findGarbage(ctx context.Context, blocks []blockstore.Info) map[block.Hash]bool {
+func (repairer *Repairer) findGarbage(ctx context.Context, blocks []blockstore.Info) map[block.Hash]bool {
 	ctx, cancel := context.WithTimeout(ctx, marksTimeout)
 	defer cancel()
-	garbage, err := pass.options.FindGarbage(ctx, blocks)
+	garbage, err := repairer.options.FindGarbage(ctx, blocks)
 	if err != nil {
-		pass.options.Logger.Debug("repairing without marks", "error", err)
+		repairer.options.Logger.Debug("repairing without marks", "error", err)
 	}
 	return garbage
 }

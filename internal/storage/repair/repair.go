@@ -83,6 +83,8 @@ type Options struct {
 	// FindGarbage returns those of blocks, which are in hash order, that the
 	// latest complete marks identify as garbage.
 	FindGarbage func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error)
+	// CheckSpread is the method of blockclient.Client.
+	CheckSpread func(ctx context.Context, holder *placement.Node, hashes []block.Hash, minStamps []ids.Epoch) []bool
 	// GetCycleEpoch returns the epoch of the latest GC cycle that the node knows.
 	GetCycleEpoch func() ids.Epoch
 	// OnPass is called after each pass, which may have changed the Status and
@@ -97,7 +99,7 @@ type Status struct {
 	// CleanVersion is the latest map under which a pass left no work, except for
 	// handoffs to full owners, or 0.
 	CleanVersion ids.MapVersion
-	// DegradedCount is the number of the node's blocks known to have too few good copies.
+	// DegradedCount is the number of the node's blocks known to have too few good copies in distinct domains.
 	DegradedCount int64
 	AuditStatus
 }
@@ -111,8 +113,9 @@ type Repairer struct {
 	// which it does so.
 	dirty map[placement.Group]round
 	// dirtySignal holds a value after an addition to dirty.
-	dirtySignal chan struct{}
-	handoffs    handoffQueue
+	dirtySignal    chan struct{}
+	handoffs       handoffQueue
+	fallbackWrites *fallbackWrites
 	// plannedMap is the last map whose changes are in dirty; nil makes every
 	// group dirty. Only the pass loop accesses it.
 	plannedMap *placement.Map
@@ -152,6 +155,7 @@ func New(options Options) *Repairer {
 		degradedCounts: make(map[placement.Group]int),
 		dirtySignal:    make(chan struct{}, 1),
 		handoffs:       handoffQueue{added: make(chan struct{}, 1), deadlines: make(map[placement.Group]time.Time)},
+		fallbackWrites: newFallbackWrites(),
 		ownerSlots:     make(chan struct{}, fetchConcurrency),
 		fallbackSlots:  make(chan struct{}, fetchConcurrency),
 		fetchedBlocks:  newCounter("fetched_blocks_total", "Blocks that repair copied to this node."),
@@ -210,6 +214,7 @@ func (repairer *Repairer) Run(ctx context.Context) {
 	defer workers.Wait()
 	workers.Go(func() { repairer.runAudits(ctx) })
 	workers.Go(func() { repairer.scheduleHandoffs(ctx) })
+	workers.Go(func() { repairer.runSpreadChecks(ctx) })
 
 	fullPass := time.NewTicker(fullPassInterval)
 	defer fullPass.Stop()

@@ -48,6 +48,8 @@ type blockChecker struct {
 	// isSelected, if not nil, limits a confirmation round to some blocks.
 	isSelected    func(ids.Inode, block.Hash) bool
 	lastRetryTime time.Time
+	// clusterMap is the map under which the batch is checked.
+	clusterMap *placement.Map
 
 	// mu guards unreachable and checkedBlock.redundancy while nodes are asked.
 	mu          sync.Mutex
@@ -178,6 +180,7 @@ func (c *blockChecker) checkBatch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.clusterMap = clusterMap
 	if time.Since(c.lastRetryTime) >= scanRetryDelay {
 		clear(c.unreachable)
 		c.lastRetryTime = time.Now()
@@ -289,7 +292,7 @@ func (c *blockChecker) queryChunk(ctx context.Context, node *placement.Node, chu
 	defer c.mu.Unlock()
 	for index, replica := range response.Replicas {
 		if replica.State == storagepb.ReplicaState_REPLICA_STATE_PRESENT && replica.Length == chunk[index].length {
-			chunk[index].copyCount++
+			chunk[index].addCopy(c.clusterMap, node)
 		}
 		if replica.FragmentMask != 0 {
 			chunk[index].fragmentMasks = append(chunk[index].fragmentMasks, replica.FragmentMask)

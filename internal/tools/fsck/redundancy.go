@@ -10,9 +10,16 @@ import (
 
 // redundancy is what the storage nodes have of one block.
 type redundancy struct {
-	copyCount int
+	holders []*placement.Node
+	// sharedCount is the number of holders that do not count, because an earlier one is in their failure domain (B1).
+	sharedCount int
 	// fragmentMasks has one element for each node with a good fragment.
 	fragmentMasks []uint32
+}
+
+func (r *redundancy) addCopy(clusterMap *placement.Map, holder *placement.Node) {
+	r.holders = append(r.holders, holder)
+	r.sharedCount = len(r.holders) - clusterMap.CountIndependentCopies(r.holders)
 }
 
 func (r *redundancy) countIndexes() int {
@@ -48,21 +55,25 @@ func (r *redundancy) countSpreadIndexes() (count int) {
 }
 
 func (r *redundancy) isComplete() bool {
-	return r.copyCount >= placement.CopyCount || r.countSpreadIndexes() == fragment.Count
+	return len(r.holders)-r.sharedCount >= placement.CopyCount || r.countSpreadIndexes() == fragment.Count
 }
 
 // getTolerance returns the number of further nodes that the block can lose, or -1 if it is lost.
 func (r *redundancy) getTolerance() int {
 	if r.countIndexes() < fragment.DataCount {
-		return r.copyCount - 1
+		return len(r.holders) - 1
 	}
-	return max(r.copyCount-1, r.countSpreadIndexes()-fragment.DataCount, 0)
+	return max(len(r.holders)-1, r.countSpreadIndexes()-fragment.DataCount, 0)
 }
 
 func (r *redundancy) describeParts() string {
-	if len(r.fragmentMasks) == 0 {
-		return fmt.Sprint(r.copyCount)
+	copies := fmt.Sprint(len(r.holders) - r.sharedCount)
+	if r.sharedCount > 0 {
+		copies += fmt.Sprintf(" in distinct failure domains, of %d", len(r.holders))
 	}
-	return fmt.Sprintf("%d, and %d of %d fragments, %d of them on distinct nodes",
-		r.copyCount, r.countIndexes(), fragment.Count, r.countSpreadIndexes())
+	if len(r.fragmentMasks) == 0 {
+		return copies
+	}
+	return fmt.Sprintf("%s, and %d of %d fragments, %d of them on distinct nodes",
+		copies, r.countIndexes(), fragment.Count, r.countSpreadIndexes())
 }

@@ -43,7 +43,7 @@ func TestCopiesOnASlowDiskAreCounted(t *testing.T) {
 			checker := newBlockChecker(nil, controlclient.New(controlclient.Options{Endpoint: endpoint}), true)
 			require.NoError(t, checker.queryNode(t.Context(), &placement.Node{Address: address}, blocks))
 			for _, checked := range blocks {
-				require.Equal(t, 1, checked.copyCount)
+				require.Equal(t, 1, len(checked.holders))
 			}
 		})
 	}

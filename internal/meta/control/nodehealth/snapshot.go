@@ -37,6 +37,20 @@ func (s Snapshot) FindUnswept(epoch uint64) *controlpb.StorageNode {
 	return nil
 }
 
+// ListUnspreadNodes returns the names of the storage nodes that are up, and have not yet seen the blocks of all
+// fallback writes that they had reported in earlier in three failure domains.
+func (s Snapshot) ListUnspreadNodes(earlier Snapshot) (names []string) {
+	for index, previous := range earlier.Storage[:min(len(earlier.Storage), len(s.Storage))] {
+		current := s.Storage[index]
+		// A restart resets both counts, and then the repair version covers the node's blocks.
+		writeCount := min(previous.Report.GetFallbackWriteCount(), current.Report.GetFallbackWriteCount())
+		if current.IsUp && current.Report.GetSpreadWriteCount() < writeCount {
+			names = append(names, current.Node.Name)
+		}
+	}
+	return names
+}
+
 // IsGroupSettled reports whether exactly the planned nodes vote in a group.
 func (s Snapshot) IsGroupSettled(id int) bool {
 	return s.Groups[id].GetIsSettled() && slices.Equal(s.Groups[id].MemberIds, s.ClusterMap.Metadata.Groups[id].NodeIds)

@@ -817,6 +817,10 @@ type StorageReport struct {
 	// Bytes that the process has read from and written to block devices since it started, as the kernel counts them.
 	DiskReadBytes    uint64 `protobuf:"varint,23,opt,name=disk_read_bytes,json=diskReadBytes,proto3" json:"disk_read_bytes,omitempty"`
 	DiskWrittenBytes uint64 `protobuf:"varint,24,opt,name=disk_written_bytes,json=diskWrittenBytes,proto3" json:"disk_written_bytes,omitempty"`
+	// The writes to this process whose blocks may lack a failure domain, because an earlier candidate shares the node's.
+	// The blocks of the first spread_write_count of them have since been seen in three domains. Absent in release 0.6.
+	FallbackWriteCount uint64 `protobuf:"varint,25,opt,name=fallback_write_count,json=fallbackWriteCount,proto3" json:"fallback_write_count,omitempty"`
+	SpreadWriteCount   uint64 `protobuf:"varint,26,opt,name=spread_write_count,json=spreadWriteCount,proto3" json:"spread_write_count,omitempty"`
 	// Absent until the node has counted, and while the map has no coding.
 	Coding        *CodingReport `protobuf:"bytes,40,opt,name=coding,proto3" json:"coding,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1024,6 +1028,20 @@ func (x *StorageReport) GetDiskReadBytes() uint64 {
 func (x *StorageReport) GetDiskWrittenBytes() uint64 {
 	if x != nil {
 		return x.DiskWrittenBytes
+	}
+	return 0
+}
+
+func (x *StorageReport) GetFallbackWriteCount() uint64 {
+	if x != nil {
+		return x.FallbackWriteCount
+	}
+	return 0
+}
+
+func (x *StorageReport) GetSpreadWriteCount() uint64 {
+	if x != nil {
+		return x.SpreadWriteCount
 	}
 	return 0
 }
@@ -2215,7 +2233,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0eis_disk_change\x18\x14 \x01(\bR\fisDiskChange\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xdf\b\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xbf\t\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -2247,7 +2265,9 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x13handoff_block_count\x18\x15 \x01(\x04R\x11handoffBlockCount\x12#\n" +
 	"\rhighest_stamp\x18\x16 \x01(\x04R\fhighestStamp\x12&\n" +
 	"\x0fdisk_read_bytes\x18\x17 \x01(\x04R\rdiskReadBytes\x12,\n" +
-	"\x12disk_written_bytes\x18\x18 \x01(\x04R\x10diskWrittenBytes\x124\n" +
+	"\x12disk_written_bytes\x18\x18 \x01(\x04R\x10diskWrittenBytes\x120\n" +
+	"\x14fallback_write_count\x18\x19 \x01(\x04R\x12fallbackWriteCount\x12,\n" +
+	"\x12spread_write_count\x18\x1a \x01(\x04R\x10spreadWriteCount\x124\n" +
 	"\x06coding\x18( \x01(\v2\x1c.vulcan.control.CodingReportR\x06coding\"\x97\x02\n" +
 	"\fCodingReport\x12%\n" +
 	"\x0efragment_count\x18\x01 \x01(\x04R\rfragmentCount\x12%\n" +

@@ -263,6 +263,8 @@ func (m *StorageReport) CloneVT() *StorageReport {
 	r.HighestStamp = m.HighestStamp
 	r.DiskReadBytes = m.DiskReadBytes
 	r.DiskWrittenBytes = m.DiskWrittenBytes
+	r.FallbackWriteCount = m.FallbackWriteCount
+	r.SpreadWriteCount = m.SpreadWriteCount
 	r.Coding = m.Coding.CloneVT()
 	if rhs := m.Transfers; rhs != nil {
 		tmpContainer := make([]*TransferReport, len(rhs))
@@ -1021,6 +1023,12 @@ func (this *StorageReport) EqualVT(that *StorageReport) bool {
 		return false
 	}
 	if this.DiskWrittenBytes != that.DiskWrittenBytes {
+		return false
+	}
+	if this.FallbackWriteCount != that.FallbackWriteCount {
+		return false
+	}
+	if this.SpreadWriteCount != that.SpreadWriteCount {
 		return false
 	}
 	if !this.Coding.EqualVT(that.Coding) {
@@ -2250,6 +2258,20 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.SpreadWriteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpreadWriteCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.FallbackWriteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FallbackWriteCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.DiskWrittenBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskWrittenBytes))
@@ -3739,6 +3761,12 @@ func (m *StorageReport) SizeVT() (n int) {
 	}
 	if m.DiskWrittenBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskWrittenBytes))
+	}
+	if m.FallbackWriteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FallbackWriteCount))
+	}
+	if m.SpreadWriteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpreadWriteCount))
 	}
 	if m.Coding != nil {
 		l = m.Coding.SizeVT()
@@ -6322,6 +6350,44 @@ func (m *StorageReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskWrittenBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FallbackWriteCount", wireType)
+			}
+			m.FallbackWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FallbackWriteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpreadWriteCount", wireType)
+			}
+			m.SpreadWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpreadWriteCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
