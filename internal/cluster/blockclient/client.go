@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
@@ -73,6 +74,7 @@ type Client struct {
 	prober                     *prober
 	machines                   *machineTracker
 	uploads, downloads         *transferWindow
+	stripeStampSlots           *semaphore.Weighted
 	// saturationTime is when an operation older than saturationDelay last progressed, or nil.
 	saturationTime atomic.Pointer[time.Time]
 	// maxWriteEpoch is the highest epoch that Put or Stamp has received, or 0.
@@ -99,6 +101,8 @@ func New(options Options) *Client {
 		stamps:      newNodeTracker(prober, machines),
 		gets:        newNodeTracker(prober, machines),
 		slices:      newNodeTracker(prober, machines),
+
+		stripeStampSlots: semaphore.NewWeighted(maxStripeStampCount),
 	}
 }
 

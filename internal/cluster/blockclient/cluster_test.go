@@ -39,6 +39,9 @@ type fakeNode struct {
 	fault                           atomic.Pointer[fault]
 	isPaused                        atomic.Bool
 	putCount, getCount, reportCount atomic.Int32
+	stampCount                      atomic.Int32
+	// stampDuration delays each stamp, in nanoseconds.
+	stampDuration atomic.Int64
 
 	mu            sync.Mutex
 	blocks        map[block.Hash][]byte
@@ -98,6 +101,8 @@ func (n *fakeNode) put(
 }
 
 func (n *fakeNode) stamp(ctx context.Context, request *storagepb.StampRequest) (*storagepb.StampResponse, error) {
+	n.stampCount.Add(1)
+	time.Sleep(time.Duration(n.stampDuration.Load()))
 	if err := n.runFault(ctx); err != nil {
 		return nil, err
 	}

@@ -86,3 +86,21 @@ func TestB1FullRackIsNotLost(t *testing.T) {
 		fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.NoSpace)
 	})
 }
+
+func TestPutDoesNotWaitForAFullRackThatNothingFrees(t *testing.T) {
+	for _, isFreeingSpace := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newRackCluster(t, 2, longTimeout)
+			record := cluster.record.CloneVT()
+			record.IsFull, record.IsFreeingSpace = true, isFreeingSpace
+			cluster.publishMap(record)
+			for _, node := range cluster.nodes[:2] {
+				node.setFault(failWith(fserr.NoSpace))
+			}
+			data, whole := makeBlock(1, 100)
+			startTime := time.Now()
+			fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.NoSpace)
+			require.Equal(t, isFreeingSpace, time.Since(startTime) >= time.Second)
+		})
+	}
+}

@@ -324,7 +324,9 @@ func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
 		return refreshErr // The certificate is revoked, which is permanent.
 	}
 	clusterMap := q.client.options.Maps.GetMap()
-	isRefused := q.refusalCount > 0 && q.candidateCount-q.refusalCount < q.requiredCount
+	// A full failure domain is awaited until the map shows that nothing will free it.
+	isRefused := q.refusalCount > 0 && q.candidateCount-q.refusalCount < q.requiredCount ||
+		clusterMap.Record().IsFull && !clusterMap.Record().IsFreeingSpace && q.lacksSpace()
 	if isRefused && refreshErr == nil && clusterMap.Version() == q.clusterMap.Version() {
 		if q.refusedPassCount++; q.refusedPassCount == refusedPassLimit {
 			return q.describeFailure(fserr.Classify(q.lastRefusal).Kind, q.lastRefusal)

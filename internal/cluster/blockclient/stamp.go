@@ -23,8 +23,12 @@ const maxStampRestartCount = 2
 func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error {
 	c.recordWriteEpoch(epoch)
 	whole := block.Range{Hash: hash, BlockLength: blockLength, Length: blockLength}
+	// Each candidate that stampResponsiveCopies asks about a coded block has the whole stripe reread.
+	if c.stampStripe(ctx, whole, epoch, false) {
+		return nil
+	}
 	isStamped, err := c.stampResponsiveCopies(ctx, whole, epoch)
-	if isStamped || err != nil || c.stampStripe(ctx, hash, blockLength, epoch) {
+	if isStamped || err != nil || c.stampStripe(ctx, whole, epoch, true) {
 		return err
 	}
 	data, err := c.Get(ctx, whole)

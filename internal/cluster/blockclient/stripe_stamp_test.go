@@ -2,8 +2,11 @@ package blockclient
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
@@ -16,7 +19,10 @@ import (
 
 // startStripeCluster returns a cluster with format, in which fragmentCount owners of hash show their fragments.
 func startStripeCluster(t *testing.T, format version.Format, hash block.Hash, fragmentCount int) *fakeCluster {
-	cluster := newFakeCluster(t, placement.MinCodingNodeCount, longTimeout)
+	return addStripe(newFakeCluster(t, placement.MinCodingNodeCount, longTimeout), format, hash, fragmentCount)
+}
+
+func addStripe(cluster *fakeCluster, format version.Format, hash block.Hash, fragmentCount int) *fakeCluster {
 	record := placementtest.AddNodes(cluster.record)
 	record.Coding, record.ClusterFormat = &controlpb.Coding{IsEnabled: true}, uint32(format)
 	cluster.publishMap(record)
@@ -58,4 +64,28 @@ func TestStampAsksOneHolderOfStripeBeforeItPutsCopies(t *testing.T) {
 		err := cluster.client.Stamp(t.Context(), whole.Hash, whole.Length, 1)
 		require.Equal(t, format == version.Format8, err == nil, "format=%d: %v", format, err)
 	}
+}
+
+func TestStampsOfStripesAreBoundedAndAskOneHolderEach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, stampDuration = 3 * maxStripeStampCount, 15 * time.Second
+		_, whole := makeBlock(1, fragment.MinBlockLength)
+		cluster := newSimulatedCluster(t, placement.MinCodingNodeCount, longTimeout)
+		addStripe(cluster, version.Format8, whole.Hash, fragment.Count)
+		for _, node := range cluster.nodes {
+			node.stampDuration.Store(int64(stampDuration))
+		}
+		startTime := time.Now()
+		var calls errgroup.Group
+		for range callCount {
+			calls.Go(func() error { return cluster.client.Stamp(t.Context(), whole.Hash, whole.Length, 1) })
+		}
+		require.NoError(t, calls.Wait())
+		require.Equal(t, 3*stampDuration, time.Since(startTime))
+		var stampCount int32
+		for _, node := range cluster.nodes {
+			stampCount += node.stampCount.Load()
+		}
+		require.EqualValues(t, callCount, stampCount)
+	})
 }

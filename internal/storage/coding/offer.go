@@ -87,11 +87,11 @@ func (pass *Pass) sendOffers(ctx context.Context, offers map[ids.NodeID][]offer,
 		if err != nil && !fserr.Is(err, fserr.NoSpace) {
 			return err
 		}
+		pass.mu.Lock()
+		defer pass.mu.Unlock()
 		for position, stored := range response.GetStored() {
 			batch[position].owner.isStored, batch[position].owner.isConfirmed = stored, stored && confirm
 		}
-		pass.mu.Lock()
-		defer pass.mu.Unlock()
 		pass.spaces[node.ID] = nodeSpace{
 			response.GetUsedBytes(), response.GetAvailableBytes(), response.GetFragmentAvailableBytes(),
 		}

@@ -34,7 +34,7 @@ type Pass struct {
 	*Coder
 	clusterMap *placement.Map
 
-	// mu guards the fields below.
+	// mu guards the fields below, and the answers in the owners of tasks while offers are in flight.
 	mu sync.Mutex
 	// failed holds the nodes that are not asked again until their record in the map changes.
 	failed map[*placement.Node]bool

@@ -3,12 +3,21 @@ package coding
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+)
+
+const (
+	rereadCheckInterval = 2 * time.Second
+	// rereadTimeout and queryTimeout together are below the default timeout of a client.
+	rereadTimeout = 45 * time.Second
 )
 
 // StampStripes sets isStamped for each of hashes of which the node has a fragment, and whose owners have reread
@@ -45,10 +54,7 @@ func (pass *Pass) stampFragments(ctx context.Context, tasks []*task) []*task {
 	// The query finds the owners that do not answer, and saves rereading a stripe that the caller will copy.
 	pass.offerFragments(ctx, tasks, actionQuery, nil)
 	tasks = selectTasks(tasks, func(t *task) bool { return pass.isStampSafe(t, pass.isReachable) })
-	// An owner with a hung disk answers the query from its index, and the stripe may be safe without that owner.
-	rereadCtx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	pass.offerFragments(rereadCtx, tasks, actionReread, nil)
+	pass.rereadFragments(ctx, tasks)
 
 	// After a change of the map, some fragments are still on their previous owners.
 	incomplete := selectTasks(tasks, func(t *task) bool {
@@ -61,6 +67,37 @@ func (pass *Pass) stampFragments(ctx context.Context, tasks []*task) []*task {
 		return pass.isStampSafe(t, isConfirmed) &&
 			pass.areAnswersValid(t, selectOwners(t.fragmentOwners, isConfirmed), pass.getMap())
 	})
+}
+
+// rereadFragments has the owners reread the fragments of tasks. An owner with a hung disk has answered the query from
+// its index, so it stops waiting for those that no stripe needs. It waits much longer for the others: their disks may
+// only be busy, and the caller's copies would add to their load and triple the space.
+func (pass *Pass) rereadFragments(ctx context.Context, tasks []*task) {
+	isReachable := make(map[ids.NodeID]bool)
+	for _, t := range tasks {
+		for _, target := range selectOwners(t.fragmentOwners, pass.isReachable) {
+			isReachable[target.ID] = true
+		}
+	}
+	// An owner that lacks its fragment is asked to build it afterwards.
+	hasAnswered := func(target owner) bool {
+		return target.isConfirmed || target.Node != nil && !target.isStored && isReachable[target.ID]
+	}
+	needsAnswers := func(t *task) bool { return !pass.isStampSafe(t, hasAnswered) }
+	ctx, cancel := context.WithTimeout(ctx, rereadTimeout)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for ctxtime.Sleep(ctx, rereadCheckInterval) {
+			pass.mu.Lock()
+			if !slices.ContainsFunc(tasks, needsAnswers) {
+				cancel()
+			}
+			pass.mu.Unlock()
+		}
+	})
+	pass.offerFragments(ctx, tasks, actionReread, nil)
+	cancel()
+	watcher.Wait()
 }
 
 // listStampedNodes returns the owners that hasStamp accepts. It returns none unless this node is among them, because

@@ -180,3 +180,21 @@ func TestStampOfStripeDoesNotWaitForHungReread(t *testing.T) {
 	require.NoError(t, ctx.Err())
 	require.True(t, isStamped[0])
 }
+
+// The rereads outlast the timeout of a query, like those behind a long queue on hard disks.
+func TestStampOfStripeWaitsForSlowRereads(t *testing.T) {
+	cluster := newCodingCluster(t, 12)
+	cluster.convertAll()
+	holder := cluster.getCopyOwners()[0]
+	for _, node := range cluster.getStripe()[:3] {
+		var callCount atomic.Int32
+		node.onCall.Store(new(func(context.Context) {
+			if callCount.Add(1) == 2 { // The first call is the query.
+				time.Sleep(11 * time.Second)
+			}
+		}))
+	}
+	isStamped := []bool{false}
+	holder.coder.StampStripes(t.Context(), []block.Hash{coldBlock.Hash}, youngStamp, isStamped)
+	require.True(t, isStamped[0])
+}
