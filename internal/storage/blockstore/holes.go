@@ -96,6 +96,7 @@ func (store *Store) punchSegment(pending []entry) error {
 	id := pending[0].segment
 	var punchedBytes int64
 	if store.index.getSegment(id).liveCount > 0 { // Otherwise compaction removes the whole file.
+		store.punchCount.Add(1)
 		var err error
 		if punchedBytes, err = store.files.punchHoles(id, pending); err != nil &&
 			!errors.Is(err, errors.ErrUnsupported) {

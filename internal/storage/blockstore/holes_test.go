@@ -1,11 +1,16 @@
 package blockstore
 
 import (
+	"math"
 	"math/rand/v2"
 	"os"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
@@ -102,4 +107,28 @@ func TestPendingHoleDoesNotOutliveItsSegment(t *testing.T) {
 	store.putBlocks(1, blocks[1]) // It gets the same segment id and offset.
 	store.compactFully()
 	store.requireBlocks(1, blocks[1])
+}
+
+func TestReadReturnsNoZerosOfARecordThatIsFreedMeanwhile(t *testing.T) {
+	var beforeRead atomic.Pointer[func()]
+	store := openStore(t, Options{Directory: t.TempDir(), FS: errorfs.Wrap(vfs.Default,
+		errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".segment") {
+				if action := beforeRead.Swap(nil); action != nil {
+					(*action)()
+				}
+			}
+			return nil
+		}))})
+	blocks := storagetest.MakeBlocks(2, minPunchedBlockBytes)
+	for _, written := range blocks { // One segment has both, so that it is punched and not removed.
+		_, err := store.Put(written.Hash, written.Data, 1, BypassCache)
+		require.NoError(t, err)
+	}
+	beforeRead.Store(new(func() {
+		store.deleteBlocks(blocks[0])
+		require.NoError(t, store.Compact(t.Context(), math.MaxInt64, skipPacing))
+	}))
+	_, err := store.Read(t.Context(), blocks[0].Hash, 0, 0)
+	require.True(t, fserr.Is(err, fserr.NotFound), "the read returned the error %v", err)
 }

@@ -97,12 +97,13 @@ func (store *Store) Verify(hash block.Hash) (Info, error) {
 }
 
 // readBlock looks up hash and calls read, which returns a bufpool buffer. It
-// follows a block that compaction moves meanwhile, and marks the copy if read
+// follows a block that is moved or deleted meanwhile, and marks the copy if read
 // fails with the kind Corrupt.
 func (store *Store) readBlock(hash block.Hash, read func(entry) ([]byte, error)) (entry, []byte, error) {
 	var failed location
 	var readErr error
 	for {
+		punchCount := store.punchCount.Load()
 		existing, err := store.findEntry(hash)
 		if err != nil {
 			return entry{}, nil, err
@@ -111,15 +112,25 @@ func (store *Store) readBlock(hash block.Hash, read func(entry) ([]byte, error))
 			return existing, nil, errors.Join(readErr, store.setCorrupt(hash, failed, true))
 		}
 		var buffer []byte
-		if buffer, readErr = read(existing); readErr == nil {
+		if buffer, readErr = read(existing); readErr == nil && !store.mayHaveReadHole(hash, existing, punchCount) {
 			return existing, buffer, nil
 		}
 		bufpool.Put(buffer)
-		if !fserr.Is(readErr, fserr.Corrupt) {
+		if fserr.Is(readErr, fserr.Corrupt) {
+			failed = existing.location
+		} else if readErr != nil {
 			return existing, nil, readErr
 		}
-		failed = existing.location
 	}
+}
+
+// mayHaveReadHole reports whether the record existing, which was looked up at punchCount, may have been freed since.
+func (store *Store) mayHaveReadHole(hash block.Hash, existing entry, punchCount uint64) bool {
+	if store.punchCount.Load() == punchCount {
+		return false
+	}
+	current, err := store.findEntry(hash)
+	return err != nil || current.location != existing.location
 }
 
 // readBody returns the hash tree and the bytes of a block in one bufpool buffer.

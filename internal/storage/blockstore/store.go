@@ -104,6 +104,9 @@ type Store struct {
 	// segment that has been removed.
 	stampFloor ids.Epoch
 
+	// punchCount rises before holes are punched. A read that spans that may have read zeros.
+	punchCount atomic.Uint64
+
 	// pendingBytes counts admitted records that are not yet in the index.
 	pendingBytes atomic.Int64
 	// ampleSpaceDeadline is a time.Duration since processStartTime; see checkSpace.
