@@ -42,9 +42,14 @@ func (s *state) getIdleTimes() map[ids.SessionID]time.Duration {
 }
 
 func (l *leader) proposeIdleTimes(idleTimes *controlpb.IdleTimes) error {
+	return l.proposeTimers(&controlpb.Command{IdleTimes: idleTimes})
+}
+
+// proposeTimers logs command, which has no operation, and only fields that replicas keep in memory.
+func (l *leader) proposeTimers(command *controlpb.Command) error {
 	// Earlier releases stop at an unknown operation. This one changes nothing.
-	operation := &controlpb.Command_ForgetSessions{ForgetSessions: new(controlpb.SessionList)}
-	_, err := l.propose(l.ctx, &controlpb.Command{Operation: operation, IdleTimes: idleTimes})
+	command.Operation = &controlpb.Command_ForgetSessions{ForgetSessions: new(controlpb.SessionList)}
+	_, err := l.propose(l.ctx, command)
 	return err
 }
 

@@ -123,6 +123,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		}
 	}
 	l.logger.Info("leading the control group", "term", term, "map_version", l.getMap().Version)
+	l.inheritDowntimes(l.getMap(), l.state.storageDowntimes.Load())
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	var loops sync.WaitGroup
@@ -136,6 +137,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		l.runUsageAggregation,
 		l.runQuotaCleanup,
 		l.runBackupCleanup,
+		l.runDowntimeLogging,
 		l.runBalancer,
 		l.runUpgrade,
 		l.runRecoveries,

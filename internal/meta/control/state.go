@@ -46,6 +46,8 @@ type state struct {
 	view watch.Value[view]
 	// observeMap is called with each new map, before view has it.
 	observeMap func(*controlpb.ClusterMap)
+	// storageDowntimes is the last that this process has applied, or nil. It is not stored.
+	storageDowntimes watch.Value[*controlpb.StorageDowntimes]
 
 	// mu guards the remaining fields.
 	mu            sync.RWMutex
@@ -112,6 +114,7 @@ func (s *state) Load(reader pebble.Reader) error {
 			counters.FormatVersion, version.NewestFormat)
 	}
 	s.lastSessionID, s.adoptionEpoch = ids.SessionID(counters.LastSessionId), counters.AdoptionEpoch
+	s.storageDowntimes.Store(nil)
 	s.observeMap(clusterMap)
 	s.view.Store(view{clusterMap, ids.Epoch(counters.Epoch), ids.Epoch(counters.Horizon), counters.Cycle})
 	return nil
@@ -123,6 +126,9 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 	command := new(controlpb.Command)
 	if err := command.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("decode control command %d: %w", index, err)
+	}
+	if command.StorageDowntimes != nil {
+		s.storageDowntimes.Store(command.StorageDowntimes)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

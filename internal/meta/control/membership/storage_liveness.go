@@ -61,10 +61,7 @@ type livenessUpdate struct {
 
 // updateNode marks a node down and then out, and reverses both when it returns.
 func (u livenessUpdate) updateNode(current nodehealth.StorageNode, fault nodehealth.FaultRecord) {
-	hasImpairment, downtime := fault.IsConfirmedImpairment(), current.HeartbeatAge
-	if hasImpairment {
-		downtime = u.now - fault.LastUnimpaired
-	}
+	hasImpairment, downtime := fault.IsConfirmedImpairment(), current.GetDowntime(fault, u.now)
 	switch node := current.Node; {
 	case node.Impairment == "" && hasImpairment:
 		u.logger.Warn("storage node is impaired", "name", node.Name, "reason", fault.Reason)
@@ -74,7 +71,7 @@ func (u livenessUpdate) updateNode(current nodehealth.StorageNode, fault nodehea
 		node.Down && current.IsUp:
 		u.logger.Info("storage node is up", "name", node.Name)
 		u.markUp(u.editStorageNode(node.Id))
-	case !node.Down && current.HeartbeatAge > u.timeouts.DownTimeout:
+	case !node.Down && downtime > u.timeouts.DownTimeout:
 		u.logger.Warn("storage node is down", "name", node.Name)
 		u.editStorageNode(node.Id).Down = true
 	case !node.Down || node.Out || downtime <= u.timeouts.OutTimeout || !u.canTakeOut:

@@ -14,10 +14,25 @@ type StorageNode struct {
 	Report *controlpb.StorageReport
 	// HeartbeatAge is the time since the last heartbeat, or since the election.
 	HeartbeatAge time.Duration
+	// InheritedDowntime is the downtime that earlier leaders have seen, or 0 once the node has been up.
+	InheritedDowntime time.Duration
 	// A node is up if it has a recent heartbeat and no impairment.
 	HasHeartbeat, IsUp bool
 	// IsRestarting is set if the node's process keeps ending soon after it starts.
 	IsRestarting bool
+}
+
+// GetDowntime returns for how long the node has had the impairment fault, or else has sent no heartbeat. It includes
+// InheritedDowntime only once this leader has seen more than MaxHeartbeatTimeout itself.
+func (s StorageNode) GetDowntime(fault FaultRecord, now time.Duration) time.Duration {
+	downtime := s.HeartbeatAge
+	if fault.IsConfirmedImpairment() {
+		downtime = now - fault.LastUnimpaired
+	}
+	if downtime > MaxHeartbeatTimeout {
+		downtime += s.InheritedDowntime
+	}
+	return downtime
 }
 
 // GetAvailableBytes takes a node that has not reported to this leader for empty, so

@@ -27,6 +27,8 @@ type Tracker struct {
 	metadata map[uint32]received[*controlpb.MetadataHeartbeatRequest]
 	groups   map[uint32]received[*controlpb.GroupReport]
 	restarts map[uint32]restartSeries
+	// inheritedDowntimes has each StorageNode.InheritedDowntime that is not 0.
+	inheritedDowntimes map[uint32]time.Duration
 	// followedGroups has the latest report of a follower of each group.
 	followedGroups map[uint32]received[*controlpb.GroupReport]
 	// The sums over all sweeps reported to this leader.
@@ -51,8 +53,9 @@ func NewTracker(downTimeout time.Duration) *Tracker {
 		restarts:         make(map[uint32]restartSeries),
 		groups:           make(map[uint32]received[*controlpb.GroupReport]),
 
-		sweptEpochs:    make(map[uint32]uint64),
-		followedGroups: make(map[uint32]received[*controlpb.GroupReport]),
+		inheritedDowntimes: make(map[uint32]time.Duration),
+		sweptEpochs:        make(map[uint32]uint64),
+		followedGroups:     make(map[uint32]received[*controlpb.GroupReport]),
 	}
 }
 
@@ -66,6 +69,13 @@ func (t *Tracker) RecordStorage(id uint32, report *controlpb.StorageReport, now 
 	}
 	t.sweptEpochs[id] = max(t.sweptEpochs[id], report.GetSweptEpoch())
 	t.storage[id] = received[*controlpb.StorageReport]{report: report, at: now, previousAt: t.storage[id].at}
+}
+
+// InheritDowntime sets the InheritedDowntime of the storage node id.
+func (t *Tracker) InheritDowntime(id uint32, downtime time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.inheritedDowntimes[id] = downtime
 }
 
 // RecordMetadata records a heartbeat of the metadata node id.
@@ -112,9 +122,13 @@ func (t *Tracker) GetHealth(clusterMap *controlpb.ClusterMap, now time.Duration)
 	for index, node := range clusterMap.GetStorageNodes() {
 		last, isKnown := t.storage[node.Id]
 		hasHeartbeat := isKnown && now-last.at <= t.heartbeatTimeout
+		isUp := hasHeartbeat && node.Impairment == ""
+		if isUp {
+			delete(t.inheritedDowntimes, node.Id)
+		}
 		result.Storage[index] = StorageNode{
 			Node: node, Report: last.report, HeartbeatAge: now - last.at,
-			HasHeartbeat: hasHeartbeat, IsUp: hasHeartbeat && node.Impairment == "",
+			HasHeartbeat: hasHeartbeat, IsUp: isUp, InheritedDowntime: t.inheritedDowntimes[node.Id],
 			IsRestarting: t.restarts[node.Id].isLoop(now),
 		}
 	}

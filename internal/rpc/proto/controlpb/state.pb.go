@@ -41,9 +41,11 @@ type Command struct {
 	//	*Command_RecordDiskCache
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// Only with an empty forget_sessions. It changes no stored record, so a release may ignore it.
-	IdleTimes     *IdleTimes `protobuf:"bytes,50,opt,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IdleTimes *IdleTimes `protobuf:"bytes,50,opt,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
+	// Like idle_times.
+	StorageDowntimes *StorageDowntimes `protobuf:"bytes,51,opt,name=storage_downtimes,json=storageDowntimes,proto3" json:"storage_downtimes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -194,6 +196,13 @@ func (x *Command) GetRecordDiskCache() *DiskCache {
 func (x *Command) GetIdleTimes() *IdleTimes {
 	if x != nil {
 		return x.IdleTimes
+	}
+	return nil
+}
+
+func (x *Command) GetStorageDowntimes() *StorageDowntimes {
+	if x != nil {
+		return x.StorageDowntimes
 	}
 	return nil
 }
@@ -388,6 +397,53 @@ func (x *IdleSession) GetNanoseconds() int64 {
 	return 0
 }
 
+// StorageDowntimes lets the next control leader continue the timeouts of the storage nodes that are not up. It replaces
+// the previous StorageDowntimes.
+type StorageDowntimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By node id.
+	Nanoseconds   map[uint32]int64 `protobuf:"bytes,1,rep,name=nanoseconds,proto3" json:"nanoseconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StorageDowntimes) Reset() {
+	*x = StorageDowntimes{}
+	mi := &file_controlpb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorageDowntimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorageDowntimes) ProtoMessage() {}
+
+func (x *StorageDowntimes) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorageDowntimes.ProtoReflect.Descriptor instead.
+func (*StorageDowntimes) Descriptor() ([]byte, []int) {
+	return file_controlpb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StorageDowntimes) GetNanoseconds() map[uint32]int64 {
+	if x != nil {
+		return x.Nanoseconds
+	}
+	return nil
+}
+
 // Adoption gives a new cluster the identity and the storage nodes of a backup.
 type Adoption struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -400,7 +456,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_controlpb_state_proto_msgTypes[3]
+	mi := &file_controlpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +468,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[3]
+	mi := &file_controlpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +481,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Adoption) GetMap() *ClusterMap {
@@ -455,7 +511,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_controlpb_state_proto_msgTypes[4]
+	mi := &file_controlpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +523,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[4]
+	mi := &file_controlpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +536,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{4}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Recovery) GetFloor() uint64 {
@@ -506,7 +562,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_controlpb_state_proto_msgTypes[5]
+	mi := &file_controlpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +574,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[5]
+	mi := &file_controlpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +587,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{5}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SessionList) GetIds() []uint64 {
@@ -559,7 +615,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_controlpb_state_proto_msgTypes[6]
+	mi := &file_controlpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +627,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[6]
+	mi := &file_controlpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +640,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{6}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Counters) GetFormatVersion() uint32 {
@@ -647,7 +703,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_controlpb_state_proto_msgTypes[7]
+	mi := &file_controlpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +715,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[7]
+	mi := &file_controlpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +728,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{7}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SessionRecord) GetId() uint64 {
@@ -728,7 +784,7 @@ var File_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x1bcontrolpb/disk_caches.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xda\x06\n" +
+	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x1bcontrolpb/disk_caches.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xa9\a\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"update_map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\tupdateMap\x12G\n" +
@@ -746,14 +802,20 @@ const file_controlpb_state_proto_rawDesc = "" +
 	"\x11complete_recovery\x18\f \x01(\v2\x18.vulcan.control.RecoveryH\x00R\x10completeRecovery\x12G\n" +
 	"\x11record_disk_cache\x18( \x01(\v2\x19.vulcan.control.DiskCacheH\x00R\x0frecordDiskCache\x128\n" +
 	"\n" +
-	"idle_times\x182 \x01(\v2\x19.vulcan.control.IdleTimesR\tidleTimesB\v\n" +
+	"idle_times\x182 \x01(\v2\x19.vulcan.control.IdleTimesR\tidleTimes\x12M\n" +
+	"\x11storage_downtimes\x183 \x01(\v2 .vulcan.control.StorageDowntimesR\x10storageDowntimesB\v\n" +
 	"\toperation\"k\n" +
 	"\tIdleTimes\x127\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1b.vulcan.control.IdleSessionR\bsessions\x12%\n" +
 	"\x0eis_inheritance\x18\x02 \x01(\bR\risInheritance\"?\n" +
 	"\vIdleSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
-	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"N\n" +
+	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"\xa7\x01\n" +
+	"\x10StorageDowntimes\x12S\n" +
+	"\vnanoseconds\x18\x01 \x03(\v21.vulcan.control.StorageDowntimes.NanosecondsEntryR\vnanoseconds\x1a>\n" +
+	"\x10NanosecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"N\n" +
 	"\bAdoption\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"B\n" +
@@ -790,42 +852,46 @@ func file_controlpb_state_proto_rawDescGZIP() []byte {
 	return file_controlpb_state_proto_rawDescData
 }
 
-var file_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_controlpb_state_proto_goTypes = []any{
 	(*Command)(nil),            // 0: vulcan.control.Command
 	(*IdleTimes)(nil),          // 1: vulcan.control.IdleTimes
 	(*IdleSession)(nil),        // 2: vulcan.control.IdleSession
-	(*Adoption)(nil),           // 3: vulcan.control.Adoption
-	(*Recovery)(nil),           // 4: vulcan.control.Recovery
-	(*SessionList)(nil),        // 5: vulcan.control.SessionList
-	(*Counters)(nil),           // 6: vulcan.control.Counters
-	(*SessionRecord)(nil),      // 7: vulcan.control.SessionRecord
-	(*ClusterMap)(nil),         // 8: vulcan.control.ClusterMap
-	(*OpenSessionRequest)(nil), // 9: vulcan.control.OpenSessionRequest
-	(*GCCycle)(nil),            // 10: vulcan.control.GCCycle
-	(*RecordNamesRequest)(nil), // 11: vulcan.control.RecordNamesRequest
-	(*DiskCache)(nil),          // 12: vulcan.control.DiskCache
+	(*StorageDowntimes)(nil),   // 3: vulcan.control.StorageDowntimes
+	(*Adoption)(nil),           // 4: vulcan.control.Adoption
+	(*Recovery)(nil),           // 5: vulcan.control.Recovery
+	(*SessionList)(nil),        // 6: vulcan.control.SessionList
+	(*Counters)(nil),           // 7: vulcan.control.Counters
+	(*SessionRecord)(nil),      // 8: vulcan.control.SessionRecord
+	nil,                        // 9: vulcan.control.StorageDowntimes.NanosecondsEntry
+	(*ClusterMap)(nil),         // 10: vulcan.control.ClusterMap
+	(*OpenSessionRequest)(nil), // 11: vulcan.control.OpenSessionRequest
+	(*GCCycle)(nil),            // 12: vulcan.control.GCCycle
+	(*RecordNamesRequest)(nil), // 13: vulcan.control.RecordNamesRequest
+	(*DiskCache)(nil),          // 14: vulcan.control.DiskCache
 }
 var file_controlpb_state_proto_depIdxs = []int32{
-	8,  // 0: vulcan.control.Command.update_map:type_name -> vulcan.control.ClusterMap
-	9,  // 1: vulcan.control.Command.open_session:type_name -> vulcan.control.OpenSessionRequest
-	5,  // 2: vulcan.control.Command.end_sessions:type_name -> vulcan.control.SessionList
-	5,  // 3: vulcan.control.Command.forget_sessions:type_name -> vulcan.control.SessionList
-	10, // 4: vulcan.control.Command.complete_cycle:type_name -> vulcan.control.GCCycle
-	3,  // 5: vulcan.control.Command.adopt_cluster:type_name -> vulcan.control.Adoption
-	8,  // 6: vulcan.control.Command.raise_cluster_version:type_name -> vulcan.control.ClusterMap
-	11, // 7: vulcan.control.Command.record_names:type_name -> vulcan.control.RecordNamesRequest
-	4,  // 8: vulcan.control.Command.complete_recovery:type_name -> vulcan.control.Recovery
-	12, // 9: vulcan.control.Command.record_disk_cache:type_name -> vulcan.control.DiskCache
+	10, // 0: vulcan.control.Command.update_map:type_name -> vulcan.control.ClusterMap
+	11, // 1: vulcan.control.Command.open_session:type_name -> vulcan.control.OpenSessionRequest
+	6,  // 2: vulcan.control.Command.end_sessions:type_name -> vulcan.control.SessionList
+	6,  // 3: vulcan.control.Command.forget_sessions:type_name -> vulcan.control.SessionList
+	12, // 4: vulcan.control.Command.complete_cycle:type_name -> vulcan.control.GCCycle
+	4,  // 5: vulcan.control.Command.adopt_cluster:type_name -> vulcan.control.Adoption
+	10, // 6: vulcan.control.Command.raise_cluster_version:type_name -> vulcan.control.ClusterMap
+	13, // 7: vulcan.control.Command.record_names:type_name -> vulcan.control.RecordNamesRequest
+	5,  // 8: vulcan.control.Command.complete_recovery:type_name -> vulcan.control.Recovery
+	14, // 9: vulcan.control.Command.record_disk_cache:type_name -> vulcan.control.DiskCache
 	1,  // 10: vulcan.control.Command.idle_times:type_name -> vulcan.control.IdleTimes
-	2,  // 11: vulcan.control.IdleTimes.sessions:type_name -> vulcan.control.IdleSession
-	8,  // 12: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
-	10, // 13: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 11: vulcan.control.Command.storage_downtimes:type_name -> vulcan.control.StorageDowntimes
+	2,  // 12: vulcan.control.IdleTimes.sessions:type_name -> vulcan.control.IdleSession
+	9,  // 13: vulcan.control.StorageDowntimes.nanoseconds:type_name -> vulcan.control.StorageDowntimes.NanosecondsEntry
+	10, // 14: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
+	12, // 15: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_state_proto_init() }
@@ -857,7 +923,7 @@ func file_controlpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_state_proto_rawDesc), len(file_controlpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
