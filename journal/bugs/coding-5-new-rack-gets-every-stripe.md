@@ -11,3 +11,19 @@
 - **Cost:** format 8. A cluster with such a domain rebalances once. Clients of 0.6.0 read the moved stripes through a storage node. A small domain that the
   tolerance needs still fills first.
 - **Tests:** `TestNodesOfSmallDomainTakeTheirShareOfFragments`, `TestDomainIsNotLimitedWithoutGainConsentOrFormat`, `TestLimitedNodeCompletesStripesThatNeedIt`.
+
+## The smallest of four domains
+
+No placement can relieve it much. A stripe has 11 fragments and at most three in a domain, so three large domains leave at least two for the fourth. Over all
+placement groups, beside three domains of eight equal nodes, it gets:
+
+| Fourth domain | Fragments per stripe |
+| --- | --- |
+| Eight nodes | 2.74 |
+| Four nodes | 2.28 |
+| Two nodes | 2.00 |
+| Eight nodes of half the capacity | 2.38 |
+| Eight nodes of a quarter of the capacity | 2.12 |
+
+A domain below two thirds of the others' size therefore fills first in any layout that survives the loss of a domain. The best layout would gain at most 16% in
+these cases, and would move fragments in existing clusters. It was not built.
