@@ -7,7 +7,7 @@
   no range, so it merged with anything.
 - **Fix:** that truncation reads the newest state, and is a rewrite if the file is nonempty. `checkGroupConflict` admits it like any other truncation to 0.
 - **Rejected:** a rewrite in every case. A handle that has truncated a file which was still empty would replace the later saves of other mounts.
-- **Unchanged:** by reading, an ordinary mount's handle that has already used its empty version merges in the same way. The guarantees give a win only to
-  the truncation of a nonempty file.
-- **Cost:** one refresh for each such truncation on a gateway.
+- **Elsewhere:** an ordinary mount's or Go client's handle that had read its empty version merged in the same way, and now has the same rule
+  (`TestContract/*/TruncationRemovesEarlierSaves`).
+- **Cost:** one refresh for each such truncation.
 - **Test:** `TestHandlesOfOneFile/EmptyVersionIsTruncated`.

@@ -56,6 +56,12 @@ The proof assumed that program B must succeed. On one mount, stores no longer ma
 the mapping's bytes as an `unpublished` revision. That removed the distinction between read-write and write-only opens. The cost is B's error.
 Tests: `TestMappedMerges/StoreToEveryPageIsNoRewrite` and `StoreOfUnchangedValuesMixesNoVersions`.
 
-**Failed attempt (open).** The same rule between machines made a mapping that covers its file lose to another machine's earlier rewrite. That broke five
-tests of "the last rewrite wins", two of them for a mapping without a descriptor, where no call can report the error. So there a store to every page still wins
-(`StoreToEveryPageBesideAnotherMachine`, expected to fail). Not tried: letting it win only over a truncation to 0.
+**Failed attempt.** The same rule between machines made a mapping that covers its file lose to another machine's earlier rewrite. That broke five
+tests of "the last rewrite wins", two of them for a mapping without a descriptor, where no call can report the error.
+
+## Between machines
+
+Stores to every page now win only over a truncation to 0, which kept those five tests. Beside any other save that they cannot merge with, they give `EIO`,
+and history has their bytes (`possible_rewrite.go`). An overwrite in place does not count, because it may be the single store of another mapping.
+**Cost:** a true rewrite through a mapping fails beside another machine's update in place. A single store to a one-page file still replaces another machine's
+`O_TRUNC` rewrite, as the last of two whole versions. Test: `TestMappedMerges/StoreToEveryPageBesideAnotherMachine`.

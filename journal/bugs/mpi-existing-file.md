@@ -1,4 +1,4 @@
-# An MPI job over an existing file can succeed and lose the writes of some mounts (open)
+# An MPI job over an existing file can succeed and lose the writes of some mounts (open for ROMIO)
 
 - **Found by** running Open MPI 4.1.4 against the rules of [parallel-writers.md](../parallel-writers.md).
 - **Symptom:** 12 of 16 workloads exited with 0 and left a wrong file. All 16 were right on a new file.
@@ -39,6 +39,33 @@ truncating workloads, three of them HDF5, ran twice over an existing file:
 With ROMIO only rank 0 truncates. If it saves last, it cannot tell the other ranks' bytes from the old ones that a rerun repeats. The attempt also published mixed versions of
 truncating rewriters in 9 of the 16 cells of `RewritersOfAnyFileSaveWholeVersions`: 6 with `fsync`, which merging only at `close` would avoid, and 3 of sparse writers without it.
 Those make the calls of OMPIO's ranks. The attempt was dropped, because it gives up whole versions of rewriters and still needs the same remedy.
+
+## Ranks that each truncate (fixed)
+
+The attempt above merged any two truncators. Now only an `ftruncate(0)` merges, and only if it is its writer's first change and empties the newest
+version (`possible_rewrite.go`). `O_TRUNC` keeps its rule.
+
+- Such a save is sent as a partial update, so the shard records `last_rewrite` without `last_overwrite`. That pair tells the other ranks that their truncation
+  is saved. They merge if the newest version has only holes in their ranges. It needs no format and no change of the shard.
+- Two rewriters without holes both write byte 0, so they never merge, and the later one wins. Written zeros count as data here.
+- A truncator with holes that cannot merge gives `EIO`, unless it overwrites all data of the newest version or has missed a declared rewrite.
+  Two identical sparse jobs therefore still both succeed.
+- **Cost.** Two sparse `ftruncate` rewriters on two machines make the calls of ranks, so they merge if disjoint, and the second can fail if not. The same holds at
+  an `fsync` of one that writes backward. `RewritersOfAnyFileSaveWholeVersions` has a new rule for those cells. A truncator that has missed a save needs a
+  second commit and two reads of the state. The first truncation of a descriptor that has read needs one read.
+- **Tests.** `TestRanksWriteAnExistingFile/ompio/*`, `TestTruncatingRanksMatchModel`, and the cases of `test/contract/truncating_ranks_test.go`.
+
+## Only rank 0 truncates (open)
+
+With ROMIO the other ranks edit the old version, and the truncation must stay unsaved until its writer's `close`, or a reader would see an empty file.
+No `pwrite` may fail, because the calls are the beginning of two complete rewrites. So the saves would have to merge:
+
+- If rank 0 saves first, the others could merge into its holes. Alone, that would only make the result depend on the order of the closes.
+- If it saves last, it must know which bytes the others have written. A rerun writes equal bytes, in equal blocks, so neither bytes nor extents show that.
+  A version would have to store its written ranges, which is a new format. Keeping all old bytes in its holes would undo the truncation.
+
+Rank 0 now gives `EIO` instead of discarding those saves, unless it has written every byte of its version. A job that calls `MPI_File_sync` fails then.
+ROMIO drops the error of `close`. `TestRanksWriteAnExistingFile/romio321/raw+truncate` expects the failure.
 
 ## A hang of the test
 

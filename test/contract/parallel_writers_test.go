@@ -31,6 +31,12 @@ var parallelWriterCases = []func(fixture){
 	testHeaderUpdateKeepsRepeatedFills,
 	testFillOfAWholeHoleIsNoRewrite,
 	testWritersOfTheWholeFileNeverMerge,
+	testRandomTruncatingRanksMerge,
+	testManyTruncatingRanksMerge,
+	testTruncatingRanksWithManyExtentsMerge,
+	testTruncatorWinsOnlyAsARewriter,
+	testTruncationRemovesEarlierSaves,
+	testRanksThatSetTheSizeFirstMerge,
 	testWriterOfAWholeHoleWinsAfterItsSync,
 	testLockedOverwriteOfAShortFileMerges,
 	testFailedSaveIsInHistory,
@@ -82,11 +88,23 @@ func testFillsMergeAcrossMachines(f fixture) {
 
 // fillStrides makes rankCount writers on both machines fill alternate bytes of a new file.
 func (f fixture) fillStrides(rankCount, strideCount int, finishStride func(descriptor)) {
-	getLetter := func(rank int) string { return string(rune('a' + rank%26)) }
-	var ranks []descriptor
-	var stride strings.Builder
+	f.writeStrides(f.openRanks(rankCount), strideCount, finishStride)
+}
+
+// openRanks opens the file on both machines in turn.
+func (f fixture) openRanks(rankCount int) (ranks []descriptor) {
 	for rank := range rankCount {
 		ranks = append(ranks, []actor{f.a, f.b}[rank%2].openFile(os.O_WRONLY|os.O_CREATE))
+	}
+	return ranks
+}
+
+// writeStrides makes ranks write alternate bytes and close concurrently, and checks the file.
+func (f fixture) writeStrides(ranks []descriptor, strideCount int, finishStride func(descriptor)) {
+	rankCount := len(ranks)
+	getLetter := func(rank int) string { return string(rune('a' + rank%26)) }
+	var stride strings.Builder
+	for rank := range rankCount {
 		stride.WriteString(getLetter(rank))
 	}
 	var group sync.WaitGroup
@@ -241,6 +259,7 @@ type rewriteCell struct {
 
 // runRewriters interleaves two writers on two machines. A rewriter's save must publish exactly its own bytes. Any other
 // save must fail and change nothing, or keep each chunk of the newest version that it has not written itself.
+// checkTruncatorSave has the rule for ftruncate, unless the other writer uses O_TRUNC.
 func (f fixture) runRewriters(random *rand.Rand, cell rewriteCell) {
 	f.a.saveSparseFile(cell.initial)
 	plans := [][]func(){f.planCellWriter(cell, 0, f.a), f.planCellWriter(cell, 1, f.b)}
@@ -266,6 +285,10 @@ type cellWriter struct {
 	// hadSize also if it was a hole.
 	baseSize                                      int
 	wasNonempty, hadSize, hasTruncated, hasFailed bool
+	// mayBeRank is set if checkTruncatorSave applies. baseContent is the version that it edits, and keptContent the
+	// part that it has not truncated.
+	mayBeRank                bool
+	baseContent, keptContent string
 }
 
 func (f fixture) planCellWriter(cell rewriteCell, index int, machine actor) (steps []func()) {
@@ -278,6 +301,7 @@ func (f fixture) planCellWriter(cell rewriteCell, index int, machine actor) (ste
 	steps = append(steps, func() { w.opened = machine.openFile(flags) })
 	recordBase := sync.OnceFunc(func() {
 		base := f.loadSavedFile()
+		w.baseContent = base
 		w.baseSize, w.wasNonempty, w.hadSize = len(base), strings.Trim(base, "\x00") != "", base != ""
 	})
 	if style.truncation == "ftruncate" {
@@ -285,6 +309,7 @@ func (f fixture) planCellWriter(cell rewriteCell, index int, machine actor) (ste
 			recordBase()
 			w.opened.truncateTo(0)
 			w.hasTruncated = w.baseSize > 0
+			w.mayBeRank = w.hasTruncated && cell.styles[1-index].truncation != "O_TRUNC"
 		})
 	}
 	chunkIndexes := []int{0, 1, 2, 3}
@@ -316,7 +341,46 @@ func (w *cellWriter) addChunks(content string, offsets []int) string {
 	return content
 }
 
+// checkTruncatorSave is checkSave after an ftruncate to 0. A writer of every byte of its working copy must not fail. A
+// save merges only with chunks that its writer has not written, and replaces those only as a rewriter or beside one.
+func (w *cellWriter) checkTruncatorSave(operation string) {
+	previous, unsaved := w.loadSavedFile(), w.offsets[w.savedCount:]
+	own, merged := w.addChunks(w.keptContent, unsaved), w.addChunks(previous, unsaved)
+	isDense := strings.Trim(own, w.chunk[:1]) == ""
+	isOthersChunk := func(offset int) bool {
+		return offset < len(previous) && !strings.Contains("0\x00"+w.chunk[:1], previous[offset:][:1])
+	}
+	isUnwrittenChunk := func(offset int) bool { return isOthersChunk(offset) && !slices.Contains(w.offsets, offset) }
+	discardsChunk := slices.ContainsFunc([]int{0, chunkBytes, 2 * chunkBytes, 3 * chunkBytes}, isUnwrittenChunk)
+	otherWasDense := strings.Trim(previous, previous[:min(len(previous), 1)]) == ""
+
+	failure := w.opened.actor.execute(call{Operation: operation, FileID: w.opened.id}).Error
+	var expected []string
+	if failure != "" || len(unsaved) == 0 {
+		require.True(w, failure == "" || w.hasFailed || !isDense, "%v: %s", w.cell.styles, failure)
+		require.True(w, failure == "" || strings.Contains(failure, syscall.EIO.Error()), failure)
+		expected = append(expected, previous)
+	} else {
+		if isDense || !discardsChunk || otherWasDense || previous == w.baseContent {
+			expected = append(expected, own)
+		}
+		if !slices.ContainsFunc(w.offsets, isOthersChunk) && !strings.Contains(previous, "0") {
+			expected = append(expected, merged)
+		}
+	}
+	saved := w.loadSavedFile()
+	if len(unsaved) > 0 {
+		w.baseContent, w.keptContent = saved, saved
+	}
+	w.requireOneOf(expected, saved, operation, w.cell.styles, w.offsets, slices.Compact([]byte(previous)))
+	w.savedCount, w.hasFailed = len(w.offsets), failure != ""
+}
+
 func (w *cellWriter) checkSave(operation string) {
+	if w.mayBeRank {
+		w.checkTruncatorSave(operation)
+		return
+	}
 	expected, own := w.loadSavedFile(), w.addChunks("", w.offsets)
 	hasWritten := func(size int) bool { return len(own) >= size && !strings.Contains(own[:size], "\x00") }
 	isRewriter := w.hasTruncated || w.wasNonempty && hasWritten(w.baseSize) ||

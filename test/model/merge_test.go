@@ -54,6 +54,7 @@ type unsavedChanges struct {
 	hasTruncation                 bool
 	// truncatedSize is the size of the last truncation that did not extend the file.
 	truncatedSize       int
+	isSizedFirst        bool
 	saveCountAtLastEdit int
 }
 
@@ -91,8 +92,13 @@ func (h *handle) truncateContents(size, sequence int) {
 		h.unsaved.hasTruncation = true
 	}
 	if size <= len(h.contents) {
-		h.unsaved.truncatedSize = size
-		h.isTruncator = h.isTruncator || size == 0 && len(h.contents) > 0
+		h.unsaved.truncatedSize, h.unsaved.isSizedFirst = size, len(h.edits.writes) == 0
+		isCurrent := h.unsaved.saveCount == len(h.node.saves)
+		if size == 0 && len(h.contents) > 0 {
+			h.hasMergeableTruncation = !h.isTruncator && h.unsaved.isSizedFirst && isCurrent && h.unsaved.baseSize > 0
+			h.truncatedSaveCount = h.unsaved.saveCount
+		}
+		h.isTruncator = h.isTruncator || size == 0 && (len(h.contents) > 0 || !isCurrent && len(h.node.contents) > 0)
 		h.isRewriter = h.isRewriter || h.isTruncator
 	}
 	for index, saved := range h.savedRanges {

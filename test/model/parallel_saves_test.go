@@ -54,7 +54,7 @@ func (h *handle) isFill() bool {
 		return hasData(sliceBytes(h.node.contents, changed.start, changed.end-changed.start))
 	}
 	keepsBytes := h.unsaved.keptSize >= min(h.unsaved.baseSize, len(h.node.contents))
-	return !h.isRewriter && !h.hasOverwrittenFile() && keepsBytes &&
+	return (h.hasMergeableTruncation || !h.isRewriter && !h.hasOverwrittenFile()) && keepsBytes &&
 		!slices.ContainsFunc(h.listChangedRanges(), coversData)
 }
 
@@ -103,8 +103,21 @@ func (h *handle) mergeFill() bool {
 
 // mayReplaceNewest reports whether a save that does not merge succeeds.
 func (h *handle) mayReplaceNewest() bool {
-	return !h.hasMissedOtherClient() || h.isRewriter || h.hasOverwrittenFile() ||
-		h.getWrittenPrefixSize() >= max(len(h.node.contents), 1)
+	return !h.hasMissedOtherClient() || !h.hasMergeableTruncation &&
+		(h.isRewriter || h.hasOverwrittenFile() || h.getWrittenPrefixSize() >= max(len(h.node.contents), 1))
+}
+
+// winsAfterTruncation is mayReplaceNewest after a mergeable truncation, if another client has saved.
+func (h *handle) winsAfterTruncation() bool {
+	eraseWrites := func(contents []byte) []byte {
+		erased := slices.Clone(contents)
+		for _, written := range h.edits.writes {
+			clear(erased[min(written.start, len(erased)):min(written.end, len(erased))])
+		}
+		return erased
+	}
+	return !hasData(eraseWrites(bytes.Repeat([]byte{1}, len(h.contents)))) || !hasData(eraseWrites(h.node.contents)) ||
+		!h.hasMissedOnly(func(missed save) bool { return !missed.isOverwrite })
 }
 
 func (h *handle) hasExactSize() bool {
@@ -116,7 +129,9 @@ func (h *handle) competesWith(missed save) bool {
 	changesBase := slices.ContainsFunc(h.edits.writes, func(written edit) bool {
 		return written.start < min(written.end, len(h.contents), h.unsaved.baseSize)
 	})
-	return missed.isOverwrite && (!hasData(h.unsaved.base) || changesBase) || missed.hasExactSize && h.hasExactSize()
+	agreesOnSize := (h.unsaved.isSizedFirst || h.hasMergeableTruncation) && len(h.contents) == len(h.node.contents)
+	return missed.isOverwrite && (!hasData(h.unsaved.base) || changesBase) ||
+		missed.hasExactSize && h.hasExactSize() && !agreesOnSize
 }
 
 // conflictsWithNewest reports whether the missed saves have rewritten the file, or changed a byte or size that h has.
@@ -142,6 +157,14 @@ func (h *handle) conflictsWithNewest() bool {
 
 // mergeByComparison applies the unsaved changes to the newest version unless they conflict, and then completes saved.
 func (h *handle) mergeByComparison(saved *save) bool {
+	if h.hasMergeableTruncation && h.truncatedSaveCount == h.unsaved.saveCount {
+		if h.node.saves[len(h.node.saves)-1].lastRewrite <= h.unsaved.saveCount {
+			return false
+		}
+		// Another writer has saved the same truncation.
+		defer func(unsaved unsavedChanges) { h.unsaved = unsaved }(h.unsaved)
+		h.unsaved.base, h.unsaved.baseSize = nil, 0
+	}
 	if h.conflictsWithNewest() {
 		return false
 	}
@@ -212,4 +235,37 @@ func (r *modelRun) writeSmallRange() {
 	h.writeContents(data, offset, len(r.steps))
 	_, err := h.file.WriteAt(data, int64(offset))
 	require.NoError(r, err)
+}
+
+// In each round, ranks on all clients open an existing file, and most of them truncate it before any writes.
+func TestTruncatingRanksMatchModel(t *testing.T) {
+	cluster := startClusterWithoutRetention(t)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			r := newRun(t, cluster, seed)
+			operations := []func(){r.writeSmallRange, r.writeSmallRange, r.writeSmallRange, r.syncHandle, r.closeHandle}
+			for len(r.steps) < *operationCount {
+				for range 2 + r.random.IntN(4) {
+					r.client = chooseElement(r, r.clients)
+					r.openPath(r.rootPath+"/file", os.O_RDWR|os.O_CREATE, 0o644)
+				}
+				size := chooseElement(r, []int{0, 0, 0, len(r.handles[0].node.contents)})
+				for index, h := range r.handles {
+					if r.isChosen(90) {
+						r.recordStep("truncate handle %d to %d", index, size)
+						h.beginAccess()
+						h.truncateContents(size, len(r.steps))
+						require.NoError(r, h.file.Truncate(int64(size)))
+					}
+				}
+				for len(r.handles) > 0 {
+					chooseElement(r, operations)()
+				}
+				r.checkTree(r.rootPath, r.root)
+			}
+			t.Logf("comparedMergeCount %d, conflictCount %d", r.comparedMergeCount, r.conflictCount)
+			require.Positive(t, r.comparedMergeCount)
+		})
+	}
 }

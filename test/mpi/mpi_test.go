@@ -115,9 +115,13 @@ func TestRanksWriteAnExistingFile(t *testing.T) {
 	// The chunk of rank 0 covers all of the old file.
 	runJobTest(t, cluster, components[0], "copy+reverse", requireRightFile(1000))
 	// HDF5 truncates the file to 0 through each rank's descriptor.
-	runJobTest(t, cluster, components[0], "hdf5", func(j job) {
+	for _, workload := range []string{"hdf5", "hdf5+collective+sync", "raw+truncate+presize+sync"} {
+		runJobTest(t, cluster, components[0], workload, requireRightFile(outputBytes))
+	}
+	// ROMIO truncates only in rank 0.
+	runJobTest(t, cluster, components[1], "raw+truncate", func(j job) {
 		j.saveOldFile(outputBytes)
 		knownbug.ExpectFailure(j.T, "mpi-existing-file", j.writeFile() == nil && j.checkFile() != nil,
-			"the job succeeds, but the file lacks the writes of one mount")
+			"the job succeeds, but the file lacks the writes of some ranks")
 	})
 }

@@ -30,6 +30,25 @@ func (s *Store) compareRange(ctx context.Context, first, second *Reader, compare
 	return true, nil
 }
 
+// hasDataIn reports whether version has anything but holes in ranges.
+func (s *Store) hasDataIn(ctx context.Context, version Version, ranges RangeSet) (bool, error) {
+	reader, err := s.OpenReader(ctx, version)
+	if err != nil {
+		return false, err
+	}
+	defer reader.Close()
+	for _, next := range ranges {
+		for start := next.Start; start < next.End; {
+			found, err := findExtentOrHole(ctx, reader, start, next.End)
+			if err != nil || found.source != nil {
+				return err == nil, err
+			}
+			start = found.end()
+		}
+	}
+	return false, nil
+}
+
 // findExtentOrHole returns the extent of a saved version that begins at start, clipped to end.
 func findExtentOrHole(ctx context.Context, version *Reader, start, end int64) (extent, error) {
 	found := extent{offset: start, length: end - start}

@@ -57,6 +57,10 @@ func (w *Writer) commitOrMerge(ctx context.Context, plan *commitPlan) (*namespac
 			return state, err
 		}
 	}
+	save := plan.save
+	if w.isPossibleRewrite(plan) {
+		plan.save = toPartialUpdate(save)
+	}
 	state, err := plan.run(ctx)
 	switch {
 	case !errors.Is(err, ErrUndoesSave):
@@ -65,9 +69,15 @@ func (w *Writer) commitOrMerge(ctx context.Context, plan *commitPlan) (*namespac
 		return nil, errRedundantChanges
 	case merge == nil:
 		return nil, err
-	default:
-		return w.mergeByComparison(ctx, plan)
 	}
+	if state, err = w.mergeByComparison(ctx, plan); plan.save != save && errors.Is(err, ErrUndoesSave) {
+		return w.commitAsRewrite(ctx, plan, save)
+	}
+	return state, err
+}
+
+func (w *Writer) readNewest(ctx context.Context, plan *commitPlan) (Version, error) {
+	return retryDuringOutage(ctx, w.store, func() (Version, error) { return plan.options.Merge.ReadNewest(ctx) })
 }
 
 // commitWithoutReplacing is mergeByComparison, but needs only one commit if plan has missed no save, or if the shard
@@ -100,7 +110,7 @@ func (w *Writer) mergeByComparison(ctx context.Context, plan *commitPlan) (*name
 		if attempt == maxMergeAttempts {
 			return nil, errMergeOvertaken
 		}
-		newest, err := retryDuringOutage(ctx, w.store, func() (Version, error) { return options.Merge.ReadNewest(ctx) })
+		newest, err := w.readNewest(ctx, plan)
 		if err != nil {
 			return nil, err
 		}
@@ -126,43 +136,64 @@ func (w *Writer) mergeByComparison(ctx context.Context, plan *commitPlan) (*name
 func (w *Writer) attemptMerge(
 	ctx context.Context, plan *commitPlan, newest Version, written RangeSet,
 ) (*namespacepb.InodeState, error) {
-	merged := w.planMerge(plan, newest)
+	own := plan.omitSavedTruncation(newest)
+	merged := w.planMerge(own, newest)
 	var unsaved RangeSet
 	for _, next := range merged.extents {
 		unsaved.Add(next.offset, next.end())
 	}
 	changed := UniteRanges(written.Clip(0, plan.size), unsaved)
-	if !plan.canMergeSizes(newest, changed.GetEnd()) || plan.competesWithMissedSave(newest, changed) {
+	hasUnsavedTruncation := own.parent.Size > 0 && own.parent.ID == own.history.truncatedID
+	if hasUnsavedTruncation || !own.canMergeSizes(newest, changed.GetEnd()) ||
+		own.competesWithMissedSave(newest, changed) {
 		return nil, ErrUndoesSave
 	}
 	changed.Add(merged.keepSize, newest.Size)
-
-	var readers [2]*Reader
-	for index, version := range []Version{plan.parent, newest} {
-		reader, err := w.store.OpenReader(ctx, version)
-		if err != nil {
-			return nil, err
-		}
-		defer reader.Close()
-		readers[index] = reader
-	}
-	for _, next := range changed {
-		if isEqual, err := w.store.compareRange(ctx, readers[0], readers[1], next); err != nil || !isEqual {
-			return nil, cmp.Or(ctx.Err(), ErrUndoesSave) // A lost block must not fail an overwriter.
-		}
+	if err := w.store.checkUnchanged(ctx, own, newest, changed); err != nil {
+		return nil, err
 	}
 	state, err := merged.run(ctx)
 	plan.parentID, plan.discardedID = merged.parentID, 0
 	return state, err
 }
 
+// checkUnchanged fails with ErrUndoesSave unless newest has the bytes of plan.parent in ranges.
+func (s *Store) checkUnchanged(ctx context.Context, plan *commitPlan, newest Version, ranges RangeSet) error {
+	// Beside a truncation to 0, written zeros may belong to a rewrite, so they differ from a hole.
+	isTruncated := plan.history.truncatedID != 0 || plan.parent.Size > 0 && newest.hasRewriteAfter(plan.parent)
+	if isTruncated && plan.parent.allocatedBytes == 0 {
+		hasData, err := s.hasDataIn(ctx, newest, ranges)
+		if hasData {
+			return ErrUndoesSave
+		}
+		return err
+	}
+	var readers [2]*Reader
+	for index, version := range []Version{plan.parent, newest} {
+		reader, err := s.OpenReader(ctx, version)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		readers[index] = reader
+	}
+	for _, next := range ranges {
+		if isEqual, err := s.compareRange(ctx, readers[0], readers[1], next); err != nil || !isEqual {
+			return cmp.Or(ctx.Err(), ErrUndoesSave) // A lost block must not fail an overwriter.
+		}
+	}
+	return nil
+}
+
 // competesWithMissedSave reports whether a save that leads to newest has declared bytes that p changes, or the whole
 // file as p does. A comparison cannot show that, because such a writer may have written, or skipped, equal bytes.
 func (p *commitPlan) competesWithMissedSave(newest Version, changed RangeSet) bool {
 	hasData, isOverwritten := p.parent.allocatedBytes > 0, newest.record.GetLastOverwrite() > p.parent.ID
+	// A writer of only its differences, such as rsync, sets the size last. Parallel workers set it first.
+	agreesOnSize := (p.isSizedFirst || p.history.truncatedID != 0) && p.size == newest.Size
 	return hasData && newest.ID > p.parent.ID && !newest.HasNoRewriteAfter(p.parent) ||
 		isOverwritten && (!hasData || len(changed.Clip(0, p.parent.Size)) > 0) ||
-		p.save.HasExactSize && newest.record.GetLastExactSize() > p.parent.ID
+		p.save.HasExactSize && !agreesOnSize && newest.record.GetLastExactSize() > p.parent.ID
 }
 
 // setsSize reports whether the writer has truncated the file to the size of p, rather than only extended it.

@@ -180,7 +180,10 @@ type commitPlan struct {
 	parent   Version
 	options  SaveOptions
 	save     *namespacepb.Save
+	history  writeHistory
 	isAppend bool
+	// isSizedFirst is changeSummary.isSizedFirst.
+	isSizedFirst bool
 	// preservesBase is set if the extents below base.Size change no byte.
 	preservesBase  bool
 	keepSize, size int64
@@ -215,7 +218,9 @@ func (w *Writer) planCommit(options SaveOptions) *commitPlan {
 		parent:        w.version,
 		options:       options,
 		save:          w.describeSaveLocked(options),
+		history:       w.history,
 		isAppend:      !w.changes.hasPositionalChange,
+		isSizedFirst:  w.changes.isSizedFirst,
 		preservesBase: !w.changes.overwritesBase,
 		keepSize:      w.content.keepSize,
 		size:          size,

@@ -12,7 +12,7 @@ import (
 
 // ErrUndoesSave is the permanent failure of a partial update that conflicts with another client's save.
 var ErrUndoesSave = fmt.Errorf("the changes would undo a save of another mount or client; parallel writers must "+
-	"write disjoint ranges and not truncate the file to 0, or lock the ranges with fcntl: %w", syscall.EIO)
+	"write disjoint ranges, or lock them with fcntl: %w", syscall.EIO)
 
 // maxSavedRanges bounds writeHistory.savedRanges. A writer that exceeds it may be taken for a partial updater.
 const maxSavedRanges = 1024
@@ -23,6 +23,10 @@ type writeHistory struct {
 	isRewriter bool
 	// isTruncator is set by O_TRUNC, and by the truncation of a nonempty file to 0.
 	isTruncator bool
+	// truncatedID is the version that a mergeable truncation has emptied, or 0.
+	truncatedID uint64
+	// hasWrite is set by any change but a truncation.
+	hasWrite bool
 	// wasNonempty is set if the file had data, and not only a hole, at first.
 	wasNonempty bool
 	// hadSize is also set for a hole. Only then savedRanges has the lowest ranges that were saved.
@@ -38,7 +42,11 @@ func newWriteHistory(base Version) writeHistory {
 func (w *Writer) MarkRewriter() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.history.isRewriter, w.history.isTruncator = true, true
+	w.history.recordTruncationToZero()
+}
+
+func (h *writeHistory) recordTruncationToZero() {
+	h.isRewriter, h.isTruncator, h.truncatedID = true, true, 0
 }
 
 // ResetWriteHistory makes later saves independent of the saved changes, as after a new open.

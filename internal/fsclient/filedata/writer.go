@@ -76,6 +76,8 @@ type changeSummary struct {
 	hasPositionalChange bool
 	// truncatedSize is the size of the last truncation that did not extend the file, or 0.
 	truncatedSize int64
+	// isSizedFirst is set if that truncation preceded all writes since the open.
+	isSizedFirst bool
 	// repackedRanges are the parts of the overlay that only repeat data of the base.
 	repackedRanges RangeSet
 	// refusal is the error of a write that was refused among these changes, or nil.
@@ -104,6 +106,12 @@ type Status struct {
 	HasOnlyExtension bool
 	// HasFailed is set if the changes can no longer be saved.
 	HasFailed bool
+	// HasWritten is set if the writer has made any change but a truncation, saved or not.
+	HasWritten bool
+	// IsTruncator is set if the writer has used O_TRUNC, or truncated a nonempty file to 0.
+	IsTruncator bool
+	// HasMergeableTruncation is set from MarkMergeableTruncation on.
+	HasMergeableTruncation bool
 }
 
 // OpenWriter returns a clean working copy of version. It fails like OpenReader.
@@ -148,6 +156,10 @@ func (w *Writer) GetStatus() Status {
 		HasPositionalChange: w.changes.hasPositionalChange,
 		HasOnlyTruncation:   w.changes.isDirty && (w.content.size == 0 || isPrefix),
 		HasOnlyExtension:    !w.changes.overwritesBase && c.size > w.version.Size && c.overlay.dataBytes == 0,
+
+		HasWritten:             w.history.hasWrite,
+		IsTruncator:            w.history.isTruncator,
+		HasMergeableTruncation: w.history.truncatedID != 0,
 	}
 }
 
@@ -213,9 +225,9 @@ func (w *Writer) Truncate(ctx context.Context, size int64) error {
 	}
 	w.recordChangeLocked(size, math.MaxInt64, changePositional)
 	if size <= w.content.size {
-		w.changes.truncatedSize = size
+		w.changes.truncatedSize, w.changes.isSizedFirst = size, !w.history.hasWrite
 		if size == 0 && w.content.size > 0 {
-			w.history.isRewriter, w.history.isTruncator = true, true
+			w.history.recordTruncationToZero()
 		}
 		w.history.savedRanges.Remove(size, math.MaxInt64)
 	}
@@ -274,12 +286,14 @@ const (
 )
 
 // recordChangeLocked marks the writer as dirty. Call it before any change of the bytes in [offset, end).
+// For a truncation, end is math.MaxInt64.
 func (w *Writer) recordChangeLocked(offset, end int64, kind changeKind) {
 	w.changes.repackedRanges.Remove(offset, end)
 	if offset < w.content.size {
 		w.detachLiveViewLocked()
 	}
 	w.isUsed.Store(true)
+	w.history.hasWrite = w.history.hasWrite || end != math.MaxInt64
 	w.changes.isDirty, w.changes.isInHistory = true, false
 	w.changes.modifyTime = w.store.options.Clock.Now()
 	w.changes.overwritesBase = w.changes.overwritesBase || offset < w.version.Size

@@ -47,25 +47,6 @@ func (w *workingCopy) recordGatewayEditorLocked(h *Handle, isRewrite bool) {
 	}
 }
 
-// prepareGatewayTruncation makes h a rewriter if it truncates an empty working copy to 0 while the newest version is
-// nonempty. A gateway's copy does not follow that version, and a save without a change would merge with it. The caller
-// holds w.mu.
-func (w *workingCopy) prepareGatewayTruncation(ctx context.Context, h *Handle, size int64) error {
-	f := w.file
-	if !f.table.isGateway || size > 0 || w.writer.GetStatus().Size > 0 {
-		return nil
-	}
-	err := f.retryDuringOutage(ctx, func() error { return f.Refresh(ctx) })
-	if err != nil || f.GetState().Attributes.Size == 0 {
-		return err
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	w.recordGatewayEditorLocked(h, true)
-	w.writer.MarkRewriter()
-	return nil
-}
-
 // listUnlockedSharersLocked returns the handles of a gateway that must keep their version if a save of w merges with
 // those of other clients. Unless that save is of locked ranges, all writable handles stay with w: a write to the
 // previous version could undo the save.

@@ -31,6 +31,7 @@ def write_raw_file(world: MPI.Intracomm, path: str, options: list[str]) -> None:
         write_row(index * row.nbytes, row)
         if "sync" in options:
             file.Sync()
+    world.Barrier()
     file.Close()
 
 
