@@ -22,6 +22,11 @@ func TestLockedMerges(t *testing.T) {
 		testLockedSaveKeepsAnotherMountsTruncation,
 		testLockedSaveRewritesNoUnchangedBytes,
 		testLargeLockedSaveEndsDuringOtherSaves,
+		testLockBesideUnsavedRecordShowsTheNewestCounter,
+		testLockKeepsUnlockedWritesOfBothOpens,
+		testLockSucceedsBesideAConflictingWriteOfAnotherOpen,
+		testWritesOfAClosedLockUserConflictWithNothing,
+		testLockUserInheritsNoRewrite,
 	)
 }
 

@@ -56,6 +56,14 @@ func (w *Writer) ResetWriteHistory() {
 	w.history = newWriteHistory(w.version)
 }
 
+// ForgetSavedWrites makes later saves independent of the saved writes to ranges, and of any saved overwrite.
+func (w *Writer) ForgetSavedWrites(ranges RangeSet) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.history.isRewriter = w.history.isTruncator
+	w.history.savedRanges.RemoveAll(ranges)
+}
+
 // listWrittenRangesLocked returns the unsaved writes and history.savedRanges.
 func (w *Writer) listWrittenRangesLocked() RangeSet {
 	written := w.content.listOverlayRanges()

@@ -68,10 +68,10 @@ func (p *writeSet) addWrite(start, end int64, sequence uint64) {
 	}
 }
 
-// removeRange removes the bytes from start to end from the written ranges.
-func (p *writeSet) removeRange(start, end int64) {
-	written := p.getWrittenRanges()
-	p.written = filedata.UniteRanges(written.Clip(0, start), written.Clip(end, appendOffset))
+// removeRanges removes the bytes of removed from the written ranges.
+func (p *writeSet) removeRanges(removed filedata.RangeSet) {
+	p.written = slices.Clone(p.getWrittenRanges())
+	p.written.RemoveAll(removed)
 }
 
 func (p *writeSet) addWriteEnd(end int64, sequence uint64) {
