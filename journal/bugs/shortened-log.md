@@ -10,5 +10,7 @@
   open has extended the file, the job writes into that hole. A log is now a writer that began by extending, and whose writes are consecutive.
 - **Rejected.** Merging without that first save would silently undo the truncation of a new file, all of whose bytes are unsaved.
 - **Still an error.** An unsaved rewrite of a nonempty version is no log: applying the truncation would publish a rewrite with a hole, and ignoring it would drop it.
-  A shell's `>` saves its truncation at once, so it is not affected. Another mount's truncation fails every writer but an appender or rewriter.
+  A shell's `>` saves its truncation at once, so it is not affected.
+- **Another mount's truncation** failed every writer but an appender or rewriter. A log whose base is its own save now merges onto a version that was only
+  shortened, without a comparison, because its unsaved bytes lie past that end (`continuesShortenedLog`). A rewrite with data still fails it.
 - **Test.** `TestShortenedLog`.

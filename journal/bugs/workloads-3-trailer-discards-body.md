@@ -5,6 +5,7 @@
 - **Cause:** the update ended the hand-off, so `SEEK_END` gave the writer's own size, and the trailer overlapped the tool's range.
 - **Fix:** `fstat` and `SEEK_END` first merge a recipient's longer version, if the writer's save would merge it too. They commit nothing.
 - **Rejected:** moving the writer at each write. One that continues a rewrite at its own offset would then save a mix.
-- **Limit:** a descriptor that uses the page cache does not merge, because its reads also ask for the size.
+- **Limit:** a descriptor with a shared mapping does not merge, because its reads also ask for the size. Its save then gives `EIO`, and the body stays.
+  Other descriptors that use the page cache merge.
 - **Cost:** none.
 - **Test:** `TestTrailerAfterAHeaderUpdateFollowsTheBodyOfATool`.

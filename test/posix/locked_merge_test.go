@@ -27,6 +27,8 @@ func TestLockedMerges(t *testing.T) {
 		testLockSucceedsBesideAConflictingWriteOfAnotherOpen,
 		testWritesOfAClosedLockUserConflictWithNothing,
 		testLockUserInheritsNoRewrite,
+		testLockedSaveUndoesNoTruncationOfItsMount,
+		testLockedStoreUndoesNoWriteOfItsMount,
 	)
 }
 
@@ -46,6 +48,37 @@ func testLockedSaveKeepsAnotherMountsTruncation(t *testing.T, f fixture) {
 	require.NoError(t, truncator.Close())
 	require.NoError(t, writer.Close())
 	require.Equal(t, "AA..", loadFile(t, b))
+}
+
+func testLockedSaveUndoesNoTruncationOfItsMount(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "........")
+	writer := openFile(t, a, os.O_RDWR)
+	requireProcessLock(t, writer, unix.F_WRLCK, 0, 0)
+	writeStringAt(t, writer, "AA", 4)
+	require.NoError(t, os.Truncate(a, 2))
+	require.ErrorIs(t, writer.Close(), unix.EIO)
+	require.Equal(t, "..", loadFile(t, b))
+	require.Equal(t, "....AA..", loadUnpublishedRevision(t, f))
+}
+
+func testLockedStoreUndoesNoWriteOfItsMount(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "....")
+	mapped := openFile(t, a, os.O_RDWR)
+	require.NoError(t, setRangeLock(mapped, unix.F_OFD_SETLKW, unix.F_WRLCK, 0, 0))
+	mapping := mapFile(t, mapped, 4, unix.PROT_READ|unix.PROT_WRITE)
+	mapping[0] = 'A'
+	writer := openFile(t, a, os.O_WRONLY)
+	writeStringAt(t, writer, "B", 2)
+	require.NoError(t, writer.Close())
+	if err := unix.Msync(mapping, unix.MS_SYNC); err == nil {
+		require.Equal(t, "A.B.", loadFile(t, b))
+	} else {
+		require.ErrorIs(t, err, unix.EIO)
+		require.Equal(t, "..B.", loadFile(t, b))
+		require.Equal(t, "A...", loadUnpublishedRevision(t, f))
+	}
 }
 
 // A range can be locked before the shared working copy has moved, so its unchanged bytes may be stale.

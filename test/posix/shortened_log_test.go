@@ -1,15 +1,37 @@
 package posix
 
 import (
+	"fmt"
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// TestShortenedLog covers a log without O_APPEND that another open on its mount truncates to a nonzero size.
+// TestShortenedLog covers a log without O_APPEND that another open truncates.
 func TestShortenedLog(t *testing.T) {
-	runCases(t, startCluster(t), testShortenedLogMatchesALocalDisk)
+	runCases(t, startCluster(t), testShortenedLogMatchesALocalDisk, testLogContinuesAfterAnotherMountsTruncation)
+}
+
+func testLogContinuesAfterAnotherMountsTruncation(t *testing.T, f fixture) {
+	for _, size := range []int{0, 2} {
+		a, b := f.getPaths(fmt.Sprint("log-", size))
+		job := openFile(t, a, os.O_WRONLY|os.O_CREATE)
+		writeString(t, job, "one;")
+		require.NoError(t, job.Sync())
+		for index, line := range []string{"two;", "six;"} {
+			require.NoError(t, os.Truncate(b, int64(size)))
+			writeString(t, job, line)
+			require.NoError(t, job.Sync())
+			require.Equal(t, "one;"[:size]+strings.Repeat("\x00", (index+1)*len(line)-size)+line, loadFile(t, b))
+		}
+		writeString(t, job, "ten;")
+		saveFile(t, b, "new")
+		require.ErrorIs(t, job.Close(), syscall.EIO)
+		require.Equal(t, "new", loadFile(t, b))
+	}
 }
 
 func testShortenedLogMatchesALocalDisk(t *testing.T, f fixture) {

@@ -20,18 +20,20 @@ type savedResize struct {
 	isEmpty      bool
 }
 
+var errDroppedResize = fmt.Errorf("the save would undo a change of the file's size by another writer on this mount; "+
+	"close the file before others resize it, or write it with O_APPEND: %w", syscall.EIO)
+
 // checkDroppedResize fails w if its save would undo a resize that its mount has saved after the version baseID, and
 // that no later truncation of w supersedes. It follows the merges. The caller holds w.mu and File.saveMu.
 func (w *workingCopy) checkDroppedResize(baseID uint64) error {
 	f := w.file
 	isDropped := evaluate(f, func() bool { return w.dropsResizeLocked(baseID) })
-	if !isDropped || w.findCoveringLocks() != nil { // The shard merges locked ranges.
+	if !isDropped || w.findCoveringLocks() != nil { // findRefusal lets the shard merge locked ranges.
 		return nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	w.failure, w.preview = fmt.Errorf("the save of inode %d would undo a change of its size by another writer on this "+
-		"mount; close the file before others resize it, or write it with O_APPEND: %w", f.number, syscall.EIO), nil
+	w.failure, w.preview = errDroppedResize, nil
 	f.table.logger.Error("changes to a file cannot be saved",
 		"inode", f.number, "name", f.getEntry().name, "error", w.failure)
 	return w.failure
