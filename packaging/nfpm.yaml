@@ -18,7 +18,9 @@ contents:
   - { src: packaging/samba/*, dst: /usr/share/vulcan/, file_info: *data }
   - { src: "*.md", dst: /usr/share/doc/vulcan/, file_info: *data }
   - { src: docs, dst: /usr/share/doc/vulcan/docs, type: tree }
+  - { src: journal, dst: /usr/share/doc/vulcan/journal, type: tree }
   - { src: LICENSE, dst: /usr/share/doc/vulcan/copyright, file_info: *data }
+  - { src: copyright, dst: /usr/share/doc/vulcan/LICENSE, type: symlink }
   - src: ${COMPLETIONS}/bash
     dst: /usr/share/bash-completion/completions/vulcan
     expand: true

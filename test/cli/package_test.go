@@ -28,6 +28,9 @@ func TestPackagesInstallTheSameFiles(t *testing.T) {
 			"$2/$format/usr/bin/vulcan" --version
 			test -x "$2/$format/usr/sbin/mount.vulcan"
 			for file in packaging/samba/*; do cmp "$file" "$2/$format/usr/share/vulcan/${file##*/}"; done
+			for link in $(grep --only-matching --no-filename --perl-regexp '\]\(\K[^):#]+(?=[)#])' *.md); do
+				ls --directory --dereference "$2/$format/usr/share/doc/vulcan/$link" > /dev/null
+			done
 		done`, testcluster.BuildExecutable(t), t.TempDir())
 }
 
