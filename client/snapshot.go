@@ -154,7 +154,7 @@ func (c *Client) FindSnapshot(ctx context.Context, path, name string) (Snapshot,
 }
 
 // DeleteSnapshot removes a snapshot and releases its blocks. The user must own the directory, or be root.
-// Only root, with credentials, may delete a scheduled snapshot.
+// Only root, with an administrator's credentials, may delete a scheduled snapshot.
 func (c *Client) DeleteSnapshot(ctx context.Context, path, name string) error {
 	found, err := c.FindSnapshot(ctx, path, name)
 	if err == nil && c.tree.Caller.Uid != 0 {
