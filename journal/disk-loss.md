@@ -70,8 +70,6 @@ keeps its disk id, and tells its peers how many of its ids are retired.
 - If all initial members run with empty directories before a leader invites one of them, they create a new cluster with another id.
   They cannot tell that from a first start. The old cluster loses only their replicas, and takes them back once they are emptied again.
 - After 16 starts that created replicas, new ones share the last creation id, so a late report can replace them too.
-- Two rolled-back nodes that are each other's only witness discard each other's reports, and keep refusing each other. Their group
-  looks settled, but elects no leader once its third node stops. Accepting such reports did not help in the simulator.
 - A second disk lost while the first is being replaced is a lost majority. There is no tool that forces a group back
   from one replica; the way out is a backup.
 - A log that is damaged before its last record stops the node with an error. An operator must empty the directory.
