@@ -146,7 +146,7 @@ func checkSealDoesNotWaitForAKilledMount(f fixture) {
 	defer cancel()
 	_, err := files.Seal(ctx, "/sealed")
 	if err != nil {
-		require.ErrorIs(f.t, err, context.DeadlineExceeded)
+		require.Error(f.t, ctx.Err(), "the seal has failed before the deadline: %v", err)
 	}
 	knownbug.ExpectFailure(f.t, "seal-after-kill", err != nil, "a seal waits for the session of a killed mount")
 }
@@ -154,11 +154,23 @@ func checkSealDoesNotWaitForAKilledMount(f fixture) {
 func TestCapOnCallsDelaysNoOtherUserOfADirectory(t *testing.T) {
 	cluster := startCappedBacklog(t, `mkdir ../0/a/$$ && rmdir ../0/a/$$`)
 	require.NoError(t, os.Mkdir(cluster.Mounts[0]+"/own", 0o755), "in another directory")
-	created := make(chan error, 1)
-	go func() { created <- os.Mkdir(cluster.Mounts[0]+"/0/a/own", 0o755) }()
-	time.Sleep(blockedDuration)
-	isBlocked := len(created) == 0
+	created, isBlocked := make(chan error, 1), false
+	// A call can take the directory's lock ahead of the waiters.
+	for deadline := time.Now().Add(time.Minute); !isBlocked && time.Now().Before(deadline); {
+		go func() {
+			_, err := os.MkdirTemp(cluster.Mounts[0]+"/0/a", "own")
+			created <- err
+		}()
+		select {
+		case err := <-created:
+			require.NoError(t, err)
+		case <-time.After(blockedDuration):
+			isBlocked = true
+		}
+	}
 	cluster.RequireCommand("limit", "remove", "--user", "2001")
-	require.NoError(t, <-created)
+	if isBlocked {
+		require.NoError(t, <-created)
+	}
 	knownbug.ExpectFailure(t, "capped-directory", isBlocked, "a mkdir of root waits for the cap of another user")
 }

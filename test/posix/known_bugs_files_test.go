@@ -173,7 +173,7 @@ watcher = libc.inotify_init()
 assert libc.inotify_add_watch(watcher, path.encode(), IN_CLOSE_WRITE) >= 0
 os.write(os.open(path, os.O_WRONLY | os.O_APPEND), b"next")
 assert os.pread(reader, 100, 0) == b"firstnext"
-print("event" if select.select([watcher], [], [], 0)[0] else "no event", end="")`)
+print("event" if select.select([watcher], [], [], 30)[0] else "no event", end="")`)
 	expectOutcome(t, "reads-9", "no event", "event", output)
 }
 

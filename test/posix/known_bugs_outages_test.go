@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
-	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
@@ -49,7 +48,11 @@ func testStatfsBelowTheMountPointSucceedsInAnOutage(t *testing.T, f fixture) {
 	statFileSystem(t, f.a)
 	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleMeta)))
 	defer f.StartStoppedNodes()
-	time.Sleep(lease.DefaultDuration) // Until then a lease may answer the lookup.
+	var err error
+	// A lease answers the lookup until it expires.
+	for deadline := time.Now().Add(waitTimeout); err == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
+		err = unix.Statfs(f.a, new(unix.Statfs_t))
+	}
 	statFileSystem(t, f.Mounts[0])
-	expectOutcome(t, "df-below-mount-point", "success", "EIO", formatError(unix.Statfs(f.a, new(unix.Statfs_t))))
+	expectOutcome(t, "df-below-mount-point", "success", "EIO", formatError(err))
 }
