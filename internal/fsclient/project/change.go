@@ -57,6 +57,11 @@ func Change(
 	ctx context.Context, c *treeclient.Client, root treeclient.Node, update QuotaUpdate, isRemoval bool,
 ) (err error) {
 	change := &projectChange{client: c, walk: c.AsRoot().NewWalk(), root: root.State.GetInode()}
+	unlock, err := change.lockChanges(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	if change.keepsSharedFiles = isRemoval; !isRemoval {
 		if change.keepsSharedFiles, err = change.isChangeOfLimit(ctx, update); err != nil {
 			return err
@@ -93,7 +98,7 @@ func Change(
 	if err != nil {
 		return err // The change stays on the shards until it is repeated or expires.
 	}
-	return change.releaseTree(ctx, acquisitionTime)
+	return change.releaseTree(ctx, acquisitionTime, unlock)
 }
 
 // isChangeOfLimit reports whether update alters a limit of the project, or repeats an interrupted command that did.

@@ -1,12 +1,15 @@
 package project
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -24,6 +27,40 @@ const (
 	changeWaitWarningDelay = 3 * time.Second
 )
 
+// lockChanges waits for the running changes. A stored change of the same root may be running or interrupted, whereas
+// a lock ends with its session. No program can contend for it, because mounts use its class only on regular files.
+func (p *projectChange) lockChanges(ctx context.Context) (unlock func(), _ error) {
+	// This fails without an administrator's certificate.
+	changes, err := p.listChanges(ctx, GetRootShard(p.client))
+	if err != nil {
+		return nil, err
+	}
+	owner := rand.Uint64()
+	newLock := func(lockType namespacepb.LockType) *namespacepb.Lock {
+		return &namespacepb.Lock{Owner: owner, Class: namespacepb.LockClass_LOCK_CLASS_MOUNT, Type: lockType}
+	}
+	unlock = sync.OnceFunc(func() {
+		// SetLock repeats an unlock after an outage. Any other error means that the lock has ended.
+		_, _ = p.client.Meta.SetLock(ctx, ids.RootInode, newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK))
+	})
+	if len(changes) > 0 {
+		defer time.AfterFunc(changeWaitWarningDelay, func() { p.reportWait(changes[0].Root) }).Stop()
+	}
+	_, err = p.client.Meta.WaitLock(ctx, ids.RootInode, newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE))
+	if err != nil {
+		if fserr.Is(err, fserr.Unavailable) {
+			go unlock() // The lock may be held, and the caller has waited for the whole timeout.
+		}
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	return unlock, nil
+}
+
+func (p *projectChange) reportWait(otherRoot uint64) {
+	p.client.Core.Logger.Warn("waiting for another quota change to finish or, if interrupted, to time out",
+		"directory_inode", otherRoot, "timeout", abandonedChangeTimeout.String())
+}
+
 // acquireTree waits until no other change overlaps p, and sets the projects of p. It
 // returns the state of the root as of then.
 func (p *projectChange) acquireTree(ctx context.Context, isRemoval bool) (metaclient.State, error) {
@@ -36,8 +73,7 @@ func (p *projectChange) acquireTree(ctx context.Context, isRemoval bool) (metacl
 		isOverlapped := other != nil
 		if isOverlapped && !hasWarned && time.Since(startTime) > changeWaitWarningDelay {
 			hasWarned = true
-			p.client.Core.Logger.Warn("waiting for another quota change to finish or, if interrupted, to time out",
-				"directory_inode", other.Root, "timeout", abandonedChangeTimeout.String())
+			p.reportWait(other.Root)
 		}
 		root, err := p.readProjects(ctx, isRemoval)
 		switch {
@@ -59,9 +95,9 @@ func (p *projectChange) acquireTree(ctx context.Context, isRemoval bool) (metacl
 
 // releaseTree finishes p, and pauses so that the caller's next change cannot starve those that poll.
 // Either each of them polls during the pause, or the pause is as long as p has excluded them.
-func (p *projectChange) releaseTree(ctx context.Context, acquisitionTime time.Time) error {
+func (p *projectChange) releaseTree(ctx context.Context, acquisitionTime time.Time, unlock func()) error {
 	err := p.announcePhase(ctx, phaseFinished)
-	if err == nil {
+	if unlock(); err == nil {
 		ctxtime.Sleep(ctx, min(time.Since(acquisitionTime), MaxChangePollInterval))
 	}
 	return err

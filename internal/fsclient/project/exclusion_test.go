@@ -92,3 +92,19 @@ func TestChangeReportsItsWait(t *testing.T) {
 	require.NoError(t, waiter.Close())
 	require.Equal(t, 1, strings.Count(output.String(), fmt.Sprint("directory_inode=", uint64(running.GetRoot()))))
 }
+
+// The end of a second change would delete the recorded moves that the first still needs.
+func TestChangeWaitsForARunningChangeOfTheSameRoot(t *testing.T) {
+	admin, path, running := startProjectChange(t)
+	unlock, err := running.LockChanges(t.Context())
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	require.Error(t, admin.SetQuota(ctx, path, client.QuotaAmount{Files: 10}))
+	changes, err := running.ListChanges(t.Context())
+	require.NoError(t, err)
+	require.Len(t, changes, 1)
+
+	unlock()
+	require.NoError(t, admin.SetQuota(t.Context(), path, client.QuotaAmount{Files: 10}))
+}

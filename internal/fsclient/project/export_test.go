@@ -27,6 +27,10 @@ func (p *TestChange) AcquireTree(ctx context.Context) (metaclient.State, error) 
 	return p.acquireTree(ctx, false)
 }
 
+func (p *TestChange) LockChanges(ctx context.Context) (unlock func(), _ error) {
+	return p.lockChanges(ctx)
+}
+
 func (p *TestChange) WalkTree(ctx context.Context, root treeclient.Node) error {
 	return errors.Join(p.announcePhase(ctx, phaseWalking), p.assignTree(ctx, root, p.newProject))
 }
