@@ -100,8 +100,9 @@ func (n *Node) buildDiskReport() *controlpb.MetadataDiskReport {
 	report := &controlpb.MetadataDiskReport{
 		AvailableBytes: disk.AvailableBytes, IsLow: disk.IsLow, IsFull: disk.Fullness >= multiraft.Full,
 		IsStalled: disk.IsStalled, DamagedDirectories: disk.DamagedDirectories,
-		MembershipFileError: cmp.Or(membershipFileError, disk.HighWaterMarkError), ReplicaWait: n.describeReplicaWait(),
-		LacksWitnesses: waits.LacksWitnesses, WitnessAddresses: waits.WitnessAddresses,
+		MembershipFileError: cmp.Or(membershipFileError, disk.HighWaterMarkError),
+		ReplicaWait:         n.describeReplicaWait(n.host.GetWaitStatus()),
+		LacksWitnesses:      waits.LacksWitnesses, WitnessAddresses: waits.WitnessAddresses,
 	}
 	for _, group := range waits.ConflictingGroups {
 		report.ConflictingGroupIds = append(report.ConflictingGroupIds, uint32(group))

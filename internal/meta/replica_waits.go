@@ -35,9 +35,10 @@ func (n *Node) publishNodeAddresses(ctx context.Context) {
 func (n *Node) serveReplicaWait(
 	context.Context, *multiraftpb.DescribeWaitRequest,
 ) (*multiraftpb.DescribeWaitResponse, error) {
-	known := n.buildMembership()
+	known, waits := n.buildMembership(), n.host.GetWaitStatus()
 	response := &multiraftpb.DescribeWaitResponse{
-		Description: n.describeReplicaWait(), RunningAddresses: n.host.GetWaitStatus().RunningAddresses,
+		Description: n.describeReplicaWait(waits), RunningAddresses: waits.RunningAddresses,
+		HasLostMajority: len(waits.ErasedAddresses) > 0,
 		MemberAddresses: slices.Concat(known.MetaAddresses, known.UnmappedAddresses),
 		NodeId:          uint32(n.host.GetNodeID()), MemberIds: known.NodeIDs,
 	}
@@ -53,8 +54,7 @@ func (n *Node) serveReplicaWait(
 }
 
 // describeReplicaWait says for which nodes this node's replicas wait and why, or returns "".
-func (n *Node) describeReplicaWait() string {
-	waits := n.host.GetWaitStatus()
+func (n *Node) describeReplicaWait(waits multiraft.WaitStatus) string {
 	var cause string
 	switch {
 	case len(waits.ErasedAddresses) > 0:

@@ -13,3 +13,5 @@
 - **Test:** `TestReturningNodeReportsNoLostMajorityAfterAllPeersWereDrained`.
 - **Second fix:** In that case `status` names the absent members and says to start them first, and `declare-lost` refuses
   (`TestDrainedPeersDoNotJustifyADeclaration`).
+- **Third fix:** `status` still asserted the lost majority beside that advice. It now names the absent members first, and states the loss only for the case that
+  their disks are lost too, which is true. The replica itself still cannot tell a drained node from an erased one.

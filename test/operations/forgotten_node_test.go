@@ -216,6 +216,7 @@ func TestDrainedPeersDoNotJustifyADeclaration(t *testing.T) {
 	require.NoError(t, f.KillNodes(successors))
 	f.startNodes(nodes[:1])
 	f.waitUntilStatusContains("do not answer, and may hold newer commits, so start them first")
+	f.waitUntilStatusContains("only if their disks are lost too, meta0 holds a group that has lost its majority")
 	result := f.RunCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address)
 	require.NotZero(t, result.ExitCode, result.Stdout)
 	require.Contains(t, result.Stderr, successors[0].Address)

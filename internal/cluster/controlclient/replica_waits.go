@@ -107,13 +107,22 @@ func (c *Client) ListReplicaWaits(ctx context.Context) []string {
 	mapCtx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
 	defer cancel()
 	c.refreshReplicas(mapCtx)
-	survey := c.surveyNodes(ctx, nil)
-	descriptions := survey.listDescriptions()
-	// A replaced replica takes its drained peers for erased ones.
-	if absent := survey.listAbsentNodes(nil); len(descriptions) > 0 && len(absent) > 0 {
-		descriptions = append(descriptions, describeAbsentNodes(absent)+", so start them first")
+	return c.surveyNodes(ctx, nil).describeWaits()
+}
+
+// describeWaits reports a lost majority only as a possibility while members are absent, because a replaced replica
+// takes its drained peers for erased ones.
+func (s nodeSurvey) describeWaits() []string {
+	descriptions, absent := s.listDescriptions(), s.listAbsentNodes(nil)
+	if len(descriptions) == 0 || len(absent) == 0 {
+		return descriptions
 	}
-	return descriptions
+	for _, response := range s.responses {
+		if index := slices.Index(descriptions, response.Description); response.HasLostMajority && index >= 0 {
+			descriptions[index] = "only if their disks are lost too, " + response.Description
+		}
+	}
+	return slices.Insert(descriptions, 0, describeAbsentNodes(absent)+", so start them first")
 }
 
 func describeAbsentNodes(addresses []string) string {

@@ -2160,10 +2160,12 @@ type DescribeWaitResponse struct {
 	NodeId        uint32 `protobuf:"varint,5,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The id of the node at each of member_addresses. It is 0 or absent if unknown.
 	MemberIds map[string]uint32 `protobuf:"bytes,6,rep,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The groups that this node leads. Release 0.5.0 omits them.
-	LedGroups     []uint32 `protobuf:"varint,7,rep,packed,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The groups that this node leads.
+	LedGroups []uint32 `protobuf:"varint,7,rep,packed,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
+	// description reports a lost majority, according to a configuration that absent nodes may have replaced.
+	HasLostMajority bool `protobuf:"varint,8,opt,name=has_lost_majority,json=hasLostMajority,proto3" json:"has_lost_majority,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DescribeWaitResponse) Reset() {
@@ -2243,6 +2245,13 @@ func (x *DescribeWaitResponse) GetLedGroups() []uint32 {
 		return x.LedGroups
 	}
 	return nil
+}
+
+func (x *DescribeWaitResponse) GetHasLostMajority() bool {
+	if x != nil {
+		return x.HasLostMajority
+	}
+	return false
 }
 
 type Bootstrap_Group struct {
@@ -2499,7 +2508,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\x13DeclareLostResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"\x15\n" +
-	"\x13DescribeWaitRequest\"\xfe\x02\n" +
+	"\x13DescribeWaitRequest\"\xaa\x03\n" +
 	"\x14DescribeWaitResponse\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12+\n" +
 	"\x11running_addresses\x18\x02 \x03(\tR\x10runningAddresses\x12)\n" +
@@ -2509,7 +2518,8 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\n" +
 	"member_ids\x18\x06 \x03(\v20.multiraftpb.DescribeWaitResponse.MemberIdsEntryR\tmemberIds\x12\x1d\n" +
 	"\n" +
-	"led_groups\x18\a \x03(\rR\tledGroups\x1a<\n" +
+	"led_groups\x18\a \x03(\rR\tledGroups\x12*\n" +
+	"\x11has_lost_majority\x18\b \x01(\bR\x0fhasLostMajority\x1a<\n" +
 	"\x0eMemberIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"

@@ -738,6 +738,7 @@ func (m *DescribeWaitResponse) CloneVT() *DescribeWaitResponse {
 	r.Description = m.Description
 	r.MappedAddress = m.MappedAddress
 	r.NodeId = m.NodeId
+	r.HasLostMajority = m.HasLostMajority
 	if rhs := m.RunningAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1942,6 +1943,9 @@ func (this *DescribeWaitResponse) EqualVT(that *DescribeWaitResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasLostMajority != that.HasLostMajority {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3916,6 +3920,16 @@ func (m *DescribeWaitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostMajority {
+		i--
+		if m.HasLostMajority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.LedGroups) > 0 {
 		var pksize2 int
 		for _, num := range m.LedGroups {
@@ -4794,6 +4808,9 @@ func (m *DescribeWaitResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasLostMajority {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9792,6 +9809,26 @@ func (m *DescribeWaitResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LedGroups", wireType)
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostMajority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
