@@ -38,4 +38,4 @@ With 1.1 million files in one shard and 16,000 creates/s, three splits took 22 s
 
 A split costs about 2 s even for an empty shard, because the plan reaches the nodes by heartbeats. If `node declare-lost` drops a split from
 only some of the three groups, the tree's repair and GC would delete the names and blocks of the unlisted slots. Both therefore compare
-each shard's slots with the map, and stop. A repair would have to rebuild the map from the shards' records, and is not built.
+each shard's slots with the map, and stop. The recovery [rebuilds the map](bugs/lost-splits.md) if only the control group has lost the split.

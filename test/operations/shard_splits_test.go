@@ -12,9 +12,11 @@ import (
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -173,8 +175,8 @@ func TestSplitCompletesAfterDeclaredLoss(t *testing.T) {
 	}
 }
 
-// With four nodes, the control group continues from meta0, and shard 1 from the current meta3.
-func TestLostSplitStopsRecoveryAndGarbageCollection(t *testing.T) {
+// With four nodes, the control group continues from meta0, and the shards from the current meta3.
+func TestRecoveryRestoresSplitsThatOnlyTheControlGroupLost(t *testing.T) {
 	t.Parallel()
 	f := fixture{testcluster.Start(t, testcluster.Options{
 		MetaCount: 4, StorageCount: 3,
@@ -186,16 +188,29 @@ func TestLostSplitStopsRecoveryAndGarbageCollection(t *testing.T) {
 	}
 	f.requireHealthy()
 	require.NoError(t, f.KillNodes(nodes[:1]))
-	f.growShards(2)
+	f.growShards(3)
+	for index := range directoryCount {
+		writeFiles(t, files, fmt.Sprint("/later", index), 1)
+	}
+	control := clientcore.Get(files).Control
+	_, err := control.RefreshMap(t.Context())
+	require.NoError(t, err)
+	// Without meta1, an entry commits only if meta3 has the whole log.
+	require.NoError(t, f.KillNodes(nodes[1:2]))
+	for _, shard := range control.GetMap().GetShards() {
+		_, err := leaderclient.Call(t.Context(), control.GetRouter(), shard, namespacepb.SetQuota,
+			&namespacepb.SetQuotaRequest{Group: uint32(shard), ProjectChange: &namespacepb.ProjectChange{Root: 1}})
+		require.NoError(t, err)
+	}
 
-	require.NoError(t, f.KillNodes(nodes))
-	f.destroyNodes(nodes[1:3])
-	f.startNodes(nodes)
-	f.waitUntilStatusContains("holds a group that has lost its majority")
-	f.waitUntil("status reports the lost split", func() bool {
-		f.RunCommand("node", "declare-lost", nodes[1].Address, nodes[2].Address)
-		return strings.Contains(f.RunCommand("status", "--wait", "3s").Stdout, "part of a shard split was lost")
-	})
+	f.continueFromFirstDisk()
+	f.waitUntilStatusContains("nodes up, 3 shards")
+	f.growShards(4)
+	f.RequireCommand("fsck")
+	for index := range directoryCount {
+		f.requireFiles(fmt.Sprint("/", index), 1)
+		f.requireFiles(fmt.Sprint("/later", index), 1)
+	}
 }
 
 func TestEraseAfterSplitsLeavesNoNameInAnySource(t *testing.T) {

@@ -45,8 +45,12 @@ func (l *leader) listUnrecoveredGroups(current nodehealth.Snapshot) (groups []in
 
 func (l *leader) runRecoveries() {
 	for ctxtime.Sleep(l.ctx, tickInterval) {
-		if len(l.listUnrecoveredGroups(l.getHealth())) > 0 {
-			l.logFailure("recover from lost metadata disks", l.recoverCluster(l.ctx))
+		if len(l.listUnrecoveredGroups(l.getHealth())) == 0 {
+			continue
+		}
+		if err := l.recoverCluster(l.ctx); err != nil {
+			l.logFailure("recover from lost metadata disks", err)
+			l.logFailure("restore lost shard splits", l.restoreLostSplits(l.ctx))
 		}
 	}
 }
@@ -121,6 +125,7 @@ func (l *leader) recoverCluster(ctx context.Context) error {
 		},
 	})
 	if err == nil {
+		l.shards.slotMismatch.Store(nil)
 		l.logger.Warn("recovered from lost metadata disks; all clients must restart", "map_version", floor)
 	}
 	return err

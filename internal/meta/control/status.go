@@ -40,7 +40,8 @@ func (l *leader) buildStatus() *controlpb.Status {
 	}
 	problems.CheckMetadata(current)
 	if err := l.shards.slotMismatch.Load(); err != nil {
-		problems.AddError(err.Error(), "restore a backup, because the cluster cannot recover from this")
+		problems.AddError(err.Error(),
+			"if this remains once all nodes run and no group waits for a disk, restore a backup")
 	}
 	l.checkMetadataDisks(&problems, current)
 	if err := l.checkNotRolledBack(); err != nil {

@@ -124,3 +124,48 @@ func (e *Editor) CommitSplit(request *controlpb.CommitSplitRequest) error {
 	}
 	return nil
 }
+
+// RunningShard is what a shard's leader reports.
+type RunningShard struct {
+	// SlotBitmap is empty if the shard has taken part in no split.
+	SlotBitmap []byte
+	NodeIDs    []uint32
+}
+
+// RestoreSplits appends the shards that the map has lost. shards is indexed by shard id minus 1, and must have each
+// slot exactly once.
+func (e *Editor) RestoreSplits(shards []RunningShard) error {
+	current := e.Next.Metadata
+	if len(shards) <= current.CountShards() {
+		return fmt.Errorf("%d shards run, and the map has %d", len(shards), current.CountShards())
+	}
+	slotShards := make([]uint32, len(current.SlotShards))
+	for slot, mapped := range current.SlotShards {
+		ownerCount := 0
+		for index, shard := range shards {
+			id := uint32(index + 1)
+			if len(shard.SlotBitmap) == 0 && id == mapped ||
+				len(shard.SlotBitmap) > 0 && shardpb.HasSlot(shard.SlotBitmap, ids.Slot(slot)) {
+				slotShards[slot], ownerCount = id, ownerCount+1
+			}
+		}
+		if ownerCount != 1 {
+			return fmt.Errorf("slot %d is in %d shards, expected 1", slot, ownerCount)
+		}
+	}
+	var added []*controlpb.RaftGroup
+	for index := current.CountShards(); index < len(shards); index++ {
+		if !slices.Contains(slotShards, uint32(index+1)) {
+			return fmt.Errorf("shard %d has no slot", index+1)
+		}
+		for _, id := range shards[index].NodeIDs {
+			if current.FindNode(id) == nil {
+				return fmt.Errorf("metadata node %d of shard %d has not registered again", id, index+1)
+			}
+		}
+		added = append(added, &controlpb.RaftGroup{NodeIds: shards[index].NodeIDs, CreatedVersion: e.Next.Version})
+	}
+	layout := e.EditMetadata()
+	layout.SlotShards, layout.Groups, layout.Split = slotShards, append(layout.Groups, added...), nil
+	return nil
+}

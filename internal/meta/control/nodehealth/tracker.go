@@ -203,10 +203,17 @@ func (t *Tracker) GetMetadataReport(id uint32, now time.Duration) (*controlpb.Me
 
 // HasLeader reports whether a leader of the group, which the map may lack, has reported recently.
 func (t *Tracker) HasLeader(group uint32, now time.Duration) bool {
+	return t.GetLeaderReport(group, now) != nil
+}
+
+// GetLeaderReport returns the recent report of a group's leader, or nil. The map need not have the group.
+func (t *Tracker) GetLeaderReport(group uint32, now time.Duration) *controlpb.GroupReport {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	last, isKnown := t.groups[group]
-	return isKnown && now-last.at <= t.heartbeatTimeout
+	if last := t.groups[group]; now-last.at <= t.heartbeatTimeout {
+		return last.report
+	}
+	return nil
 }
 
 // ReliesOnReportBefore reports whether a node counts as up by a heartbeat that it may have sent before startTime.
