@@ -19,6 +19,8 @@ The first attempt of a save no longer has to be conditional.
 
 The shard compares the deadline with the time of the log entry, so all replicas agree. The exit waits 2 s longer if a commit is in flight, for the
 difference between cluster times. A shard whose cluster time is further behind the mount's can accept a commit after the exit.
+That takes a step back of the cluster time, or a node that has missed a step forward. A deadline from the shard's last reported time (K28) was examined and not built: it
+misses a step after the commit was sent, and a new leader with another time. A complete fix needs a deadline on the monotonic clock of each leader to which the commit is sent.
 
 That comparison is not sufficient. An entry can be logged in time and applied late, and a read would meanwhile return the old size. The leader
 therefore refuses reads of a file whose logged commit is overdue, and the client repeats them. A new leader applies such entries before it serves.

@@ -48,7 +48,7 @@ A caveat in the manual does not by itself close an entry: a wrong answer or a lo
 | K39 | A mirror loses a snapshot's record and its confirmation | Open | [missing-mirror-record](bugs/missing-mirror-record.md) |
 | K40 | Snapshots and copies separate hard links | No promise | Their documented contents |
 | K41 | `atime` lags, or is lost with a killed mount | Open | [access-times](access-times.md) |
-| K42, K43 | Mounts of 0.5.0 discard saves, and systemd kills them at a restart | Open | They are still admitted: [parallel-writers](parallel-writers.md) |
+| K42, K43 | Mounts of 0.5.0 discard saves, and systemd kills them at a restart | Fixed | They are refused: [old-processes](bugs/old-processes.md) |
 | K44 | Root's jobs save to the local disk after an unmount | Open | Only without `--immutable-mount-point`: [mounts](../docs/administrator/mounts.md) |
 | K45 | Share modes do not hold between two SMB gateways | No promise | Promised only in a shared directory, and without oplocks |
 | K46 | Removals in flight follow a moved directory | No promise | As on a local disk |
@@ -73,10 +73,10 @@ A caveat in the manual does not by itself close an entry: a wrong answer or a lo
 | K76 | Times lag or lead around a rename across shards | Open | [posix](../docs/user/posix.md) |
 | K78 | A lock that has ended still conflicts | Open | [posix](../docs/user/posix.md) |
 | K79 | `restore` infers the wrong instant | No promise | It prints the instant, and lists other deletions with exit code 3 |
-| K80 | Two `quota set` commands on one directory run at once | Open | Not examined: [repair-1](bugs/repair-1.md) |
+| K80 | Two `quota set` commands on one directory run at once | Fixed | [repair-1](bugs/repair-1.md) |
 | K81 | Quotas overshoot | No promise | Within the bounds in [space](../docs/user/space.md) |
 | K82 | `fsck` and `usage scan` misreport a changing tree | Open | [garbage-collection](garbage-collection.md) |
-| K83 | `status` counts drained nodes as erased | Open | [quorum-2](bugs/quorum-2-drained-peers-count-as-erased.md) |
+| K83 | `status` counts drained nodes as erased | Fixed | [quorum-2](bugs/quorum-2-drained-peers-count-as-erased.md) |
 | K84, K85 | S3 listings omit keys, and `x-amz-acl: private` has no effect | Open | [s3](../docs/administrator/s3.md) |
 | K86 | The Go API resolves no mount's absolute links; JSON replaces invalid UTF-8 | No promise | The API has no mount point, and `path_base64` has the exact bytes |
 | K87 | An `int $0x80` call is decoded as a 64-bit one | Open | [appends](appends.md) |
@@ -94,12 +94,12 @@ A caveat in the manual does not by itself close an entry: a wrong answer or a lo
 | K108, K109 | Sibling opens stall each other | Open | [one-inode-one-byte-sequence](one-inode-one-byte-sequence.md) |
 | K111 | A mount exceeds its memory limit | Open | [late-memory-limit](bugs/late-memory-limit.md) |
 | K112, K113 | A storage node does not start on a full disk | Open | [full-disk-upgrade](bugs/full-disk-upgrade.md), [probes-5](bugs/probes-5-interrupted-start-on-full-disk.md) |
-| K114, K115 | `declare-lost` fails after a split or a change of addresses | Open | [shard-growth](shard-growth.md), [commands-3](bugs/commands-3-misleading-declarations.md) |
+| K114, K115 | `declare-lost` fails after a split or a change of addresses | Open | Partly fixed: [lost-splits](bugs/lost-splits.md), [commands-3](bugs/commands-3-misleading-declarations.md) |
 | K116, K117 | A kill or panic of a mount process loses unsaved writes | No promise | Only saved writes are durable |
 | K118 | A killed mount might not exit | No promise | Not reproduced, and the watchdog ends that wait: [path-in-evicted-mapping](bugs/path-in-evicted-mapping.md) |
 | K119, K120 | A lookup, truncation or exit waits out an outage | Open | By reading: [appends-7](bugs/appends-7-reader-open-in-outage.md), [traces-2](bugs/traces-2-hold-under-file-mutex.md) |
 | K121 | A long storage outage expires a session | Fixed | `TestStampsAfterAFencedCommitDoNotStopTheHorizon` |
-| K123 | Two rolled-back nodes refuse each other | Open | Not rechecked: [disk-loss](disk-loss.md) |
+| K123 | Two rolled-back nodes refuse each other | Fixed | [disk-loss](disk-loss.md) |
 | K124, K125 | After a torn log or a full stop, the cluster waits for a witness | No promise | Deliberate waits beyond the tolerated faults, which `status` or the error names |
 | K127 | `backup create` fails if a node stops | Fixed | `TestBackupSurvivesANodeThatStopsDuringTheRead`. `snapshot create` starts again and succeeds |
 | K128 | `mirror restore` and `fsck` need memory in proportion to the tree | Open | Never measured at the planned size: [mirrors](mirrors.md) |
@@ -116,7 +116,7 @@ A caveat in the manual does not by itself close an entry: a wrong answer or a lo
 | K145 | A false `EBUSY` with several mounts | Open | [posix](../docs/user/posix.md) |
 | K147, K148 | Changes wait for leases after a failure | No promise | No call fails, and the README states the wait |
 | K149, K150 | Fair sharing is uneven, and a capped user delays others | Open | [fair-sharing](fair-sharing.md), [limits](../docs/administrator/limits.md) |
-| K152 | Elections prolong a dead mount's locks | Open | [audit](audit.md) |
+| K152 | Elections prolong a dead mount's locks | Fixed | [session timers](bugs/elections-restart-session-timers.md) |
 | K155, K156, K158, K177, K192 | Slow snapshots, S3 listings, removals, sibling opens and SMB writes | No promise | No rate is promised for them |
 | K157, K168 | Large reads defeat the detection of scans; a flaky test | Fixed | `TestSwappedLargeRequestsContinueAScan`. The effect of a memory limit is in [mounts](../docs/administrator/mounts.md) |
 | K159, K183 | A reload keeps the old process; a restart gives a writer `ESTALE` | No promise | Documented in [mounts](../docs/administrator/mounts.md), and nothing is lost |

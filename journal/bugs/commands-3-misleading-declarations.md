@@ -8,3 +8,6 @@
 - **Fix.** The command repeats its declaration until every group has a leader, and fails with the remedy after 30 s. The refusal stays:
   a survivor that lacks the removal cannot know that the absent node has no newer commits.
 - **Test.** `TestDeclarationFailsUnlessLeadersFollow` and `TestDeclarationAsksForANodeWhoseRemovalIsLost`.
+- **Cause of the second, traced later by reading.** A replica continues without a majority only once a node has answered without a replica at the address of each lost voter
+  (`lacksMajority`). That shows that the lost nodes no longer run. An empty node elsewhere shows nothing, and registers as a new node. Without that evidence, a declaration
+  during a partition would fork the group, so the requirement stays.

@@ -1,6 +1,6 @@
 # The first listing of a split directory starts again at the split and at a change of leader
 
-**Open.** **Found by** a wave of 2,540 mounts at 9009b8f7, without an injected fault. **Symptom:** one `readdir` of the run directory took 13.4 s, from 2 s after the wave's start.
+**Found by** a wave of 2,540 mounts at 9009b8f7, without an injected fault. **Symptom:** one `readdir` of the run directory took 13.4 s, from 2 s after the wave's start.
 A `rename` took 13.2 s and an `open` 12.1 s. No job failed and no answer was wrong. In two other waves without a fault, the longest listing took 2.3 s (0.6.0) and 3.3 s (f428038f).
 
 ## Shown by the logs and the metrics
@@ -17,7 +17,7 @@ The machine's mounts spent no time in `opendir` until the call had returned, so 
 In the wave's first 12 s, reads averaged 35 to 60 ms, and the overloaded leader had 78% of all nodes' time in `lookup` and `get_inode`.
 The node with 42% steal time answered `read_changes` in about 0.3 s or less.
 
-## Read from the code
+## Read from the code of that time
 
 - A mount keeps a copy only after a whole listing of more than one page. Until then it uses `Router.ReadWholeListing`.
 - That makes two rounds of calls to all 33 shards for each page, and each round waits for the slowest leader.
@@ -40,9 +40,25 @@ The listing code that ran has not changed since 360a2caf. The shorter prefetch (
 But moving leaders off starved nodes ([slow-leaders.md](../slow-leaders.md), 224f4b6d) is new. It caused the change of leader, and so probably the last 4 s.
 It also gave the overloaded leader its additional shards. One run cannot show whether the listing would have been faster with the starved leaders.
 
-## Possible fixes, not built
+## Reproduction
 
-- List again only the partitions that have lost their changes, as `UpdateListing` does. `ReadWholeListing` packs merged pages, so it would need them for each partition.
-- Start with a copy when the directory fits the memory budget. `UpdateListing` reads the pages of each partition independently, and needs no round between them.
+On a local cluster with 3 metadata nodes, a new mount was paused at the eighth page of its first listing of 16,380 entries, until further creates had split the directory into 4 partitions.
+The counts are the calls that the metadata nodes served, in three alternating runs each.
 
-**Test:** none.
+| First listing | Before: pages; reads of changes | After |
+| --- | --- | --- |
+| The directory splits meanwhile | 88, 96, 88; 98, 102, 98 | 22, 21, 22; 31, 30, 31 |
+| It is already split | 88, 91, 87; 85, 90, 85 | 27, 26, 27; 34, 29, 34 |
+
+A model of the shards shows the restart at a split and at a change of leader. The latter was not reproduced on a cluster.
+
+## Fix
+
+`ReadWholeListing` keeps pages, a cursor and changes for each partition, and merges them at the end. A split repeats no page, and a lost change log only those of its partition.
+A round reads up to 8 pages of each partition, so 6,000 retained names take three rounds instead of 16. Without that bound, a slow partition could let the others' change logs overflow.
+
+**Rejected:** starting with a copy, which leaves the restart for directories above the memory budget.
+
+**Cost:** the names of a split directory are compressed once more. The kernel still holds the directory's lock during the call. The wave was not repeated at full size.
+
+**Tests:** `TestSplitDuringWholeListingRepeatsNoPage`, `TestFailoverDuringWholeListingRepeatsOnlyItsPartition`, `TestRetainedPagesOfWholeListingShareOneRound`.
