@@ -14,3 +14,4 @@
 
 **Not fixed (K38):** the shard cannot tell this hold from one for any other project's file, because it does not record opens. Accepting it would let a scoped client keep other projects' deleted
 data from collection and erasure. A read of a collected block fails, and never returns other data.
+The expected failure is `TestOpenVersionOutsideTheScopeSurvivesItsReplacement`.

@@ -10,6 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 const (
@@ -79,6 +80,23 @@ func TestFileOutsideTheScopeDoesNotStopTheHorizon(t *testing.T) {
 	store.passHorizon()
 	reader.Close()
 	store.requireNothingRetained()
+}
+
+func TestOpenVersionOutsideTheScopeSurvivesItsReplacement(t *testing.T) {
+	cluster := newFakeCluster()
+	cluster.holdError = fserr.FromErrno(syscall.EACCES)
+	store, data := newTestStore(t, cluster, 1), makeData(1, 3000)
+	store.replaceFile(testInode, data)
+	reader := store.openReader(testInode)
+	defer reader.Close()
+	store.replaceFile(testInode, []byte("second"))
+	store.passHorizon()
+	actual := make([]byte, len(data))
+	_, err := reader.ReadAt(t.Context(), actual, 0)
+	if err == nil {
+		require.Equal(t, data, actual)
+	}
+	knownbug.ExpectFailure(t, "open-file-outside-scope", err != nil, "the open version was collected")
 }
 
 func TestG1HeldUploadsCommitAfterManyCycles(t *testing.T) {
