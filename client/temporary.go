@@ -49,12 +49,23 @@ func (c *Client) CreateTemporary(
 // Publish saves the file and renames it to path. It fails with EEXIST if path exists, unless mayReplace is set.
 // The file stays open, and a failed rename can be repeated.
 func (f *TemporaryFile) Publish(path string, mayReplace bool) error {
+	return f.renameTo(path, &namespacepb.Rename{NoReplace: !mayReplace})
+}
+
+// Replace is Publish that fails with ESTALE unless path still names the file that Lstat has described in expected.
+func (f *TemporaryFile) Replace(path string, expected *Attributes) error {
+	return f.renameTo(path, &namespacepb.Rename{ExpectedTarget: expected.Inode})
+}
+
+func (f *TemporaryFile) renameTo(path string, rename *namespacepb.Rename) error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
 	destination, err := f.client.tree.ResolveNewEntryName(f.ctx, path, false)
 	if err == nil {
-		err = f.client.tree.RenameEntry(f.ctx, f.entry, destination, mayReplace)
+		rename.SourceDirectory, rename.SourceName = uint64(f.entry.Directory), []byte(f.entry.Name)
+		rename.DestinationDirectory, rename.DestinationName = uint64(destination.Directory), []byte(destination.Name)
+		_, err = f.client.tree.Meta.Rename(f.ctx, f.client.tree.Caller, rename)
 	}
 	f.hasTemporaryName = f.hasTemporaryName && err != nil
 	return wrapLinkError("rename", f.path, path, err)

@@ -77,7 +77,8 @@ A caveat in the manual does not by itself close an entry: a wrong answer or a lo
 | K81 | Quotas overshoot | No promise | Within the bounds in [space](../docs/user/space.md) |
 | K82 | `fsck` and `usage scan` misreport a changing tree | Open | [garbage-collection](garbage-collection.md) |
 | K83 | `status` counts drained nodes as erased | Fixed | [quorum-2](bugs/quorum-2-drained-peers-count-as-erased.md) |
-| K84, K85 | S3 listings omit keys, and `x-amz-acl: private` has no effect | Open | [s3](../docs/administrator/s3.md) |
+| K84 | S3 listings omit keys | Fixed | [s3-listings-omit-files](bugs/s3-listings-omit-files.md) |
+| K85 | `x-amz-acl: private` has no effect | Open | [s3-private-acl](bugs/s3-private-acl.md) |
 | K86 | The Go API resolves no mount's absolute links; JSON replaces invalid UTF-8 | No promise | The API has no mount point, and `path_base64` has the exact bytes |
 | K87 | An `int $0x80` call is decoded as a 64-bit one | Open | [appends](appends.md) |
 | K88 | A stale `stat` and a stale open, each seen once | Partly fixed | `TestReplyAfterAnotherThreadsNewCtimeNeedsAnInvalidation` has the inferred cause of the first. That of the second is unknown: [stale-reads-not-reproduced](bugs/stale-reads-not-reproduced.md) |

@@ -6,8 +6,8 @@
 - **Cause:** an old record on another inode was trusted at any version. The refusal tested the source's present mode. A copy considered only the
   file's own permissions. Only the copy of a directory removed leftovers.
 - **Fix:** an old record applies only to a first version. `--update` of a tree replaces the user's own files. A copy of a public file gets the
-  restriction of the directories that it leaves. A `get` of files cleans their directory. Not changed: a copy by parts onto itself makes a new file,
-  like a put (connectors2-11).
+  restriction of the directories that it leaves. A `get` of files cleans their directory. A copy by parts onto itself was
+  [fixed later](connectors2-11-self-copy-by-parts.md).
 - **Cost:** a copy reads the attributes of those directories.
 - **Test:** `TestRestoredObjectsKeepTheirRecords`, `TestCopyOutOfAPrivateDirectoryIsPrivate`, `TestMigration/WorkersInReadOnlyDirectories` and
   `/Leftovers`.

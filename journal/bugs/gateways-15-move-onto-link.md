@@ -3,12 +3,17 @@
 - **Found by** an independent model that tested the fix of [gateways-2](gateways-2-two-keys-of-one-file.md).
 - **Symptom:** `result` is a link to `work`. `rclone moveto work result` exits with 0, and the link dangles.
 - **Cause:** both keys have the same headers, so rclone sends no copy, and deletes the source. A file does not know the links to it.
-- **Fix:** for a minute, the gateway remembers the keys whose headers an access key has read without a download. It refuses that user's delete of a
-  file's only name while another such key still reaches the file. It was [narrowed](link-guard-refused-plain-deletes.md) later.
-- **Open:** a move of a directory that decides from listings alone, as with `--size-only`, and a HEAD and a DELETE that reach different gateways.
-  With `--checksum`, 5 of 45 moves of a directory also succeeded, probably because rclone cancels one HEAD when the other has no MD5.
-- **Rejected:** remembering listed links too: `aws s3 rm --recursive` lists a link and its target, and deletes them in any order. Other headers for a
-  link: rclone would need another `Last-Modified` too, and downloads would lose their checksums and times.
-- **Cost:** a program that sends a HEAD for a link and its target, as `ls -l` does on an S3 mount, must delete that link before its target, or wait for a minute.
-  The table has at most 131,072 entries.
-- **Test:** `TestDeleteIsRefusedAfterAHeadOfALinkToItsFile`, and `TestMoveOntoALinkToItsSourceKeepsTheFile`, whose last step is the expected failure.
+- **First fix:** for a minute, the gateway remembered the keys whose headers a program had read without a download, and refused the delete. That
+  [denied plain deletes](link-guard-refused-plain-deletes.md), and missed moves that decide from listings, as with `--size-only` and `--checksum`.
+- **Second fix:** the delete makes the copy that the move has omitted: it replaces the link, with a rename that expects the link's inode. A wrong guess
+  then costs a copy instead of an error, so listed links count too, and the `User-Agent` is no longer read. In S3, deleting one key leaves the other.
+- **No stateless rule exists.** `rclone move --size-only` sends two listings and a delete, like a user who looks before deleting. Only a false size in
+  the listing would make it copy, and clients that read by the listed size would then truncate downloads. Another ETag does not help `--checksum`, which
+  falls back to sizes if either side has no MD5. This is reasoned from the requests, and was not built.
+- **Open:** requests that reach different gateways, or a restarted one.
+- **Rejected:** storing the links in an extended attribute of their target, which all gateways would see. A listing would then change the `ctime` of
+  other users' files as root, and fail or stay unprotected at a full quota. Refusing after a listing: `aws s3 rm --recursive` deletes in any order.
+- **Cost:** a listing resolves each link's path. After a listing of a link with its target's name, the target's delete frees no space until that link
+  is deleted too. A link to a directory still causes a refusal for a minute. Each of the two tables has at most 131,072 entries.
+- **Test:** `TestMoveOntoALinkToItsSourceKeepsTheFile` with rclone, the `TestDelete...` tests of `aliases_test.go`, and the expected failure
+  `TestMoveOntoALinkThroughTwoGatewaysKeepsTheFile`.

@@ -10,4 +10,5 @@
   again. Of 45 `rclone move --checksum` of a directory, 8 passed the guard with that rule, 6 without it, and 5 before this fix.
 - **Cost:** two entries per HEAD. One program's HEAD of both keys still looks like a move, as in `rclone delete --max-age`, whose own retry succeeds
   once it has deleted the link. Otherwise the delete succeeds a minute later.
-- **Test:** `TestTargetOfALinkIsDeletedWithoutAMove` and `TestDeleteIsRefusedOnlyAfterAHeadOfItsOwnKey`.
+- **Test:** `TestTargetOfALinkIsDeletedWithoutAMove` and `TestDeleteReplacesALinkOnlyAfterAHeadOfItsOwnKey`.
+- **Later:** a copy [replaced](gateways-15-move-onto-link.md) the refusal, except for links to directories.

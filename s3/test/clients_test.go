@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 var clientScripts = map[string]string{
@@ -113,19 +111,14 @@ func TestMoveOntoALinkToItsSourceKeepsTheFile(t *testing.T) {
 	f.runClientScript(t, t.TempDir(), `
 		export RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=false RCLONE_S3_ENDPOINT=$ENDPOINT
 		export RCLONE_S3_ACCESS_KEY_ID=$AWS_ACCESS_KEY_ID RCLONE_S3_SECRET_ACCESS_KEY=$AWS_SECRET_ACCESS_KEY
-		echo reads >file; rclone copyto file ":s3:$BUCKET/work"; ln -s work "$MOUNTED/result"
-		if rclone moveto ":s3:$BUCKET/work" ":s3:$BUCKET/result"; then exit 1; fi
-		cmp file "$MOUNTED/result"
-		rclone copyto file ":s3:$BUCKET/task/sample"; mkdir "$MOUNTED/published"
-		ln -s ../task/sample "$MOUNTED/published/sample"
-		if rclone move ":s3:$BUCKET/task" ":s3:$BUCKET/published"; then exit 1; fi
-		cmp file "$MOUNTED/published/sample"
-		rclone moveto --size-only ":s3:$BUCKET/work" ":s3:$BUCKET/result" || true
-		cmp file "$MOUNTED/result"
-
-		# This move decides from two listings, and sends no HEAD.
-		rclone copyto file ":s3:$BUCKET/second/other"; ln -s ../second/other "$MOUNTED/published/other"
-		rclone move --size-only ":s3:$BUCKET/second" ":s3:$BUCKET/published" || true`)
-	_, err := os.Stat(f.bucketPath + "/published/other")
-	knownbug.ExpectFailure(t, "gateways-15", os.IsNotExist(err), "rclone --size-only has deleted the link's target")
+		echo reads >file; mkdir "$MOUNTED/published"; chmod 777 "$MOUNTED/published"
+		for flag in --use-server-modtime --size-only --checksum --update --quiet; do
+			rclone copyto file ":s3:$BUCKET/work"; ln -s work "$MOUNTED/result$flag"
+			rclone moveto --retries 1 $flag ":s3:$BUCKET/work" ":s3:$BUCKET/result$flag"
+			cmp file "$MOUNTED/result$flag"
+			rclone copyto file ":s3:$BUCKET/task/sample$flag"; ln -s "../task/sample$flag" "$MOUNTED/published"
+			rclone move --retries 1 $flag ":s3:$BUCKET/task" ":s3:$BUCKET/published"
+			cmp file "$MOUNTED/published/sample$flag"
+			test ! -e "$MOUNTED/work" -a ! -e "$MOUNTED/task"
+		done`)
 }

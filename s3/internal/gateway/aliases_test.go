@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"fmt"
+	"io/fs"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -49,19 +51,20 @@ func TestCopyBetweenTwoKeysOfOneFileIsRefused(t *testing.T) {
 	}
 }
 
-func TestDeleteIsRefusedAfterAHeadOfALinkToItsFile(t *testing.T) {
+func TestDeleteKeepsTheObjectOfAnExaminedLinkToItsFile(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.requireSuccess(f.putObject("work/sample", "reads"), f.files.Symlink(ctx, "work", "latest"),
 		f.files.Symlink(ctx, "work/sample", "result"), f.files.Symlink(ctx, "work/sample", "second"))
-	for _, key := range []string{"result", "latest/sample"} {
-		f.headObject(key)
-		f.headObject("work/sample")
-		f.requireCode("AccessDenied", f.deleteObject("work/sample"))
-		f.requireObject(key, "reads")
-	}
-	f.headObject("result")
-	f.requireSuccess(f.deleteObject("second"), f.deleteObject("result"), f.deleteObject("work/sample"))
-	require.Equal(t, []string{"latest"}, f.listPaths())
+	f.headObject("latest/sample")
+	f.headObject("work/sample")
+	f.requireCode("AccessDenied", f.deleteObject("work/sample"))
+	f.requireObject("latest/sample", "reads")
+
+	before := f.headObject("result")
+	f.requireSuccess(f.deleteObject("second"), f.deleteObject("work/sample"))
+	require.Equal(t, []string{"latest", "result"}, f.listPaths())
+	require.Equal(t, *before.ETag, f.requireObject("result", "reads"))
+	require.Equal(t, before.LastModified, f.headObject("result").LastModified)
 
 	f.requireSuccess(f.putObject("first", "reads"), f.files.Link(ctx, "first", "second"))
 	f.headObject("second")
@@ -69,7 +72,7 @@ func TestDeleteIsRefusedAfterAHeadOfALinkToItsFile(t *testing.T) {
 	f.requireObject("second", "reads")
 }
 
-func TestDeleteIsRefusedOnlyAfterAHeadOfItsOwnKey(t *testing.T) {
+func TestDeleteReplacesALinkOnlyAfterAHeadOfItsOwnKey(t *testing.T) {
 	f := newFixture(t)
 	links := make([]string, 2*maxKeysPerFile)
 	for index := range links {
@@ -78,13 +81,62 @@ func TestDeleteIsRefusedOnlyAfterAHeadOfItsOwnKey(t *testing.T) {
 	}
 	f.requireSuccess(f.putObject("sample", "reads"))
 	f.headObject(links[0])
-	f.requireSuccess(f.deleteObject("sample"), f.putObject("sample", "reads"))
+	f.requireSuccess(f.deleteObject("sample"))
+	f.requireGetCode("NoSuchKey", links[0])
 
+	f.requireSuccess(f.putObject("sample", "reads"))
 	f.headObject("sample")
 	for _, link := range links {
 		f.headObject(link)
 	}
-	f.requireCode("AccessDenied", f.deleteObject("sample"))
+	f.requireSuccess(f.deleteObject("sample"))
+	f.requireObject(links[len(links)-1], "reads")
+}
+
+func TestDeleteCopiesItsFileToAListedDestinationOfAMove(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.requireSuccess(f.putObject("published/", ""), f.files.Mkdir(ctx, "protected", 0o755))
+	for _, name := range []string{"moved", "recursive", "replaced", "protected"} {
+		f.requireSuccess(f.putObject("work/"+name, name))
+	}
+	f.requireSuccess(f.files.Chmod(ctx, "work", 0o700), f.files.Link(ctx, "work/moved", "work/second"))
+	for link, name := range map[string]string{
+		"published/moved": "moved", "published/other": "moved", "published/recursive": "recursive",
+		"published/replaced": "replaced", "protected/protected": "protected",
+	} {
+		f.requireSuccess(f.files.Symlink(ctx, "../work/"+name, link))
+	}
+	f.listKeys("", "", 1000)
+	f.requireSuccess(f.deleteObject("work/recursive"))
+	f.requireGetCode("NoSuchKey", "published/recursive")
+
+	f.listKeys("published/", "/", 1000)
+	f.listKeys("protected/", "", 1000)
+	f.requireSuccess(f.putObject("published/replaced", "new"), f.deleteObject("work/replaced"),
+		f.deleteObject("work/moved"))
+	f.requireObject("published/replaced", "new")
+	f.requireObject("published/moved", "moved")
+	require.Equal(t, fs.FileMode(0o600), f.statPath("published/moved").Mode())
+	f.requireGetCode("NoSuchKey", "published/other")
+	f.requireCode("AccessDenied", f.deleteObject("work/protected"))
+	f.requireObject("protected/protected", "protected")
+}
+
+func TestDeleteOfALinkAndItsTargetLeavesNeither(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.requireSuccess(f.files.Mkdir(ctx, "published", 0o777))
+	var objects []types.ObjectIdentifier
+	for index := range 50 {
+		target, link := fmt.Sprint("work/", index), fmt.Sprint("published/", index)
+		f.requireSuccess(f.putObject(target, "reads"), f.files.Symlink(ctx, "../"+target, link))
+		objects = append(objects, types.ObjectIdentifier{Key: &target}, types.ObjectIdentifier{Key: &link})
+	}
+	f.listKeys("published/", "/", 1000)
+	deleted, err := f.s3.DeleteObjects(ctx,
+		&s3.DeleteObjectsInput{Bucket: bucketName, Delete: &types.Delete{Objects: objects}})
+	require.NoError(t, err)
+	require.Empty(t, deleted.Errors)
+	require.Empty(t, f.listKeys("", "", 1000))
 }
 
 func TestExaminedKeysAreBounded(t *testing.T) {

@@ -39,7 +39,8 @@ type fileBackend struct {
 	settings atomic.Pointer[config.S3Settings]
 	// downloadPermits bounds the response bodies, which outlive their requests' handlers.
 	downloadPermits *semaphore.Weighted
-	examined        examinedKeys
+	// examined has the keys of HEAD requests, and listedLinks those of recordListedLink.
+	examined, listedLinks examinedKeys
 }
 
 // bucket is one user's access to one bucket.
@@ -50,8 +51,6 @@ type bucket struct {
 	// files acts as user, and cannot leave the bucket's directory.
 	files *client.Client
 	user  config.S3Key
-	// programName identifies the S3 client that has sent the request.
-	programName string
 }
 
 // getUser returns the authenticated caller. It refuses anonymous callers and the library's root account.
@@ -69,11 +68,7 @@ func (f *fileBackend) openBucket(request context.Context, name string) (*bucket,
 	if err != nil {
 		return nil, err
 	}
-	b, err := f.openBucketAs(user, name)
-	if err == nil {
-		b.programName = getProgramName(request)
-	}
-	return b, err
+	return f.openBucketAs(user, name)
 }
 
 func (f *fileBackend) openBucketAs(user config.S3Key, name string) (*bucket, error) {

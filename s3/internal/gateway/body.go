@@ -9,10 +9,14 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 )
+
+// maxDiscardedBytes exceeds the largest put or part, with the signatures of its chunks.
+const maxDiscardedBytes = 6 << 30
 
 // requestBody is the payload of a put or a part.
 type requestBody struct {
@@ -43,6 +47,19 @@ func (r requestBody) copyTo(destination io.Writer) (record, error) {
 		return record{}, s3err.GetAPIError(s3err.ErrIncompleteBody)
 	}
 	return result, result.Checksum.verify(r.expected.Value)
+}
+
+// discardUnreadBody reads the rest of a user's refused upload. The library reads only 256 KiB of it, and then closes
+// the connection, whose reset can reach the client in place of the error.
+func discardUnreadBody(request fiber.Ctx) error {
+	err := request.Next()
+	body, isStreamed := utils.ContextKeyBodyStream.Get(request).(io.Reader)
+	isRefused := err != nil || request.Response().StatusCode() >= fiber.StatusBadRequest
+	if isRefused && isStreamed && request.Request().BodyStream() != nil && utils.ContextKeySignature.IsSet(request) &&
+		request.Request().Header.ContentLength() <= maxDiscardedBytes {
+		_, _ = io.CopyN(io.Discard, body, maxDiscardedBytes)
+	}
+	return err
 }
 
 // copyAndHash returns the ETag of source and, unless algorithm is empty, its checksum.

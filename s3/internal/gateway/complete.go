@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"strings"
@@ -112,7 +114,12 @@ func (c *completion) settleClaim(current claim) (isPublished bool, err error) {
 			if isPending, err := c.checkExistence(objectPath); !isPending {
 				return err
 			}
-			err := rename(c.ctx, objectPath, string(key))
+			isUpdated, err := c.updateInPlace(current)
+			if isUpdated {
+				err = c.files.Unlink(c.ctx, objectPath)
+			} else if err == nil {
+				err = rename(c.ctx, objectPath, string(key))
+			}
 			isPublished = err == nil
 			return err
 		})
@@ -125,6 +132,43 @@ func (c *completion) settleClaim(current claim) (isPublished bool, err error) {
 		return true, nil
 	}
 	return false, cmp.Or(err, publishErr)
+}
+
+// updateInPlace changes only the record of a file that current copies onto itself, as CopyObject does. It reports
+// false if the key has another version by now, or the user may not write it.
+func (c *completion) updateInPlace(current claim) (isUpdated bool, err error) {
+	if current.SelfCopy == (versionRange{}) || !c.mayReplace {
+		return false, nil
+	}
+	file, err := c.openFile(string(c.description.Key))
+	if err == nil {
+		defer file.Discard()
+		if newVersionRange(file.info, 0) != current.SelfCopy {
+			return false, nil
+		}
+		_, err = writeRecord(file.File,
+			record{ETag: current.ETag, Checksum: current.Checksum, Headers: c.description.Headers})
+	}
+	if isAbsent(err) || errors.Is(err, fs.ErrPermission) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// findSelfCopy returns the version whose bytes parts are, or the zero value.
+func findSelfCopy(parts []*openedFile) versionRange {
+	expected := parts[0].SelfCopy
+	expected.Offset = 0
+	for _, part := range parts {
+		if part.SelfCopy != expected {
+			return versionRange{}
+		}
+		expected.Offset += part.info.Size()
+	}
+	if expected.Offset != expected.Size {
+		return versionRange{}
+	}
+	return parts[0].SelfCopy
 }
 
 // joinParts saves the object in the upload's directory, and returns the record for its claim. It shares the
@@ -159,7 +203,8 @@ func (c *completion) joinParts() (record, error) {
 	}
 	name := objectPrefix + rand.Text()
 	err = file.Publish(c.getPath(name), false)
-	return record{ETag: r.ETag, Checksum: r.Checksum, ObjectName: name}, c.convertAbsence(err)
+	return record{ETag: r.ETag, Checksum: r.Checksum, ObjectName: name, SelfCopy: findSelfCopy(parts)},
+		c.convertAbsence(err)
 }
 
 // appendParts returns the parts, closed, and their total size. It opens them in batches, because a part must be

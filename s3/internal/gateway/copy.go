@@ -37,18 +37,28 @@ func (f *fileBackend) openCopySource(
 	if err := cmp.Or(err, checkVersionID(versionID)); err != nil {
 		return source, err
 	}
-	if source.openedFile, err = address.bucket.openObject(address.key); err != nil {
+	if source, err = address.openCopySource(destination); err != nil {
 		return source, err
 	}
-	source.isDestination = address.isEqual(destination)
-	if source.restriction, err = readRestriction(source.openedFile); err == nil && source.restriction.Mode == 0 {
-		source.restriction, err = readDirectoryRestriction(address, destination)
-	}
-	if err = cmp.Or(err, address.checkNotAlias(destination),
+	if err = cmp.Or(address.checkNotAlias(destination),
 		backend.EvaluateCopySourcePreconditions(source.ETag, source.info.ModTime(), conditions)); err != nil {
 		source.Discard()
 	} else if !source.isDestination {
 		address.bucket.recordRead(address.key, source.info, true)
+	}
+	return source, err
+}
+
+func (a objectAddress) openCopySource(destination objectAddress) (source copySource, err error) {
+	if source.openedFile, err = a.bucket.openObject(a.key); err != nil {
+		return source, err
+	}
+	source.isDestination = a.isEqual(destination)
+	if source.restriction, err = readRestriction(source.openedFile); err == nil && source.restriction.Mode == 0 {
+		source.restriction, err = readDirectoryRestriction(a, destination)
+	}
+	if err != nil {
+		source.Discard()
 	}
 	return source, err
 }
@@ -99,13 +109,20 @@ func (b *bucket) copyFile(
 		}
 	}
 	return b.saveObject(key, mayReplace, func(file *client.File) (record, error) {
-		if err := b.applyRestriction(file, source.restriction); err != nil {
-			return record{}, err
-		}
-		r, err := copyRange(file, source, 0, source.info.Size(), algorithm)
-		r.Headers = stored
-		return r, err
+		return b.fillCopy(file, source, stored, algorithm)
 	})
+}
+
+// fillCopy gives the new file the bytes and the restriction of source.
+func (b *bucket) fillCopy(
+	file *client.File, source copySource, stored headers, algorithm types.ChecksumAlgorithm,
+) (record, error) {
+	if err := b.applyRestriction(file, source.restriction); err != nil {
+		return record{}, err
+	}
+	r, err := copyRange(file, source, 0, source.info.Size(), algorithm)
+	r.Headers = stored
+	return r, err
 }
 
 func (f *fileBackend) CopyObject(

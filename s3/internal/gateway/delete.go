@@ -45,11 +45,11 @@ func (b *bucket) deleteObject(object types.ObjectIdentifier) (err error) {
 // deleteFile leaves an entry that is not an object, such as a symbolic link to a directory.
 func (b *bucket) deleteFile(key objectKey) error {
 	info, err := b.files.Stat(b.ctx, string(key))
-	if err == nil && !info.Mode().IsRegular() || err != nil && !errors.Is(err, fs.ErrPermission) {
+	if err == nil && info.IsDir() || err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
 	if err == nil {
-		if err := b.checkNotLinkTarget(key, info); err != nil {
+		if err := b.preserveLinks(key, info); err != nil {
 			return err
 		}
 	}

@@ -1,43 +1,31 @@
 package gateway
 
 import (
-	"bytes"
-	"context"
-	"errors"
-	"fmt"
+	"cmp"
 	"io/fs"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/valyala/fasthttp"
-	"github.com/versity/versitygw/s3err"
 )
 
-// A move sends no copy if the headers of its destination equal those of its source, as they do for a symbolic link to
-// that source. It then deletes the only copy. A file does not know the links to it, so the gateway remembers the keys
-// whose headers each user's program has read without a download or a copy. A move has read those of both keys.
+// A file does not know the links to it, so the gateway remembers the keys that each user has examined without a
+// download or a copy. The move of a file has read the headers of both keys, and that of a directory has listed them.
 
 const (
 	// examinationTimeout is the minimum time for which a key is remembered, unless maxExaminedFileCount ends that.
-	examinationTimeout   = time.Minute
+	examinationTimeout = time.Minute
+	// listedLinkTimeout replaces it for listings, which can precede a move's last delete by hours.
+	listedLinkTimeout    = 24 * time.Hour
 	maxExaminedFileCount = 1 << 16
 	maxKeysPerFile       = 4
-	maxProgramNameBytes  = 32
 )
 
 type examinedFile struct {
-	accessKey, programName string
-	inode                  uint64
+	accessKey string
+	inode     uint64
 	// onlyKey is set for a second entry with just that key, which the file's other keys cannot evict.
 	onlyKey objectKey
-}
-
-// getProgramName returns the start of the request's User-Agent, such as "rclone". The rest can vary between requests.
-func getProgramName(request context.Context) string {
-	name, _, _ := bytes.Cut(request.(*fasthttp.RequestCtx).UserAgent(), []byte("/"))
-	return string(name[:min(len(name), maxProgramNameBytes)])
 }
 
 type examinedKey struct {
@@ -48,11 +36,16 @@ type examinedKey struct {
 
 // examinedKeys has the latest keys of each file, oldest first. Its zero value is empty.
 type examinedKeys struct {
+	// timeout is examinationTimeout if it is 0.
+	timeout time.Duration
+
 	mu sync.Mutex
-	// current replaces previous once it is full, or older than examinationTimeout. No slice is ever modified.
+	// current replaces previous once it is full, or older than timeout. No slice is ever modified.
 	current, previous map[examinedFile][]examinedKey
 	startTime         time.Time
 }
+
+func (e *examinedKeys) getTimeout() time.Duration { return cmp.Or(e.timeout, examinationTimeout) }
 
 func (e *examinedKeys) listKeysLocked(file examinedFile) []examinedKey {
 	keys, isCurrent := e.current[file]
@@ -60,7 +53,7 @@ func (e *examinedKeys) listKeysLocked(file examinedFile) []examinedKey {
 		keys = e.previous[file]
 	}
 	return slices.DeleteFunc(slices.Clone(keys), func(k examinedKey) bool {
-		return time.Since(k.time) >= examinationTimeout
+		return time.Since(k.time) >= e.getTimeout()
 	})
 }
 
@@ -82,14 +75,14 @@ func (e *examinedKeys) recordRead(file examinedFile, bucketName string, key obje
 	if !isDownload {
 		keys = append(keys, examinedKey{strings.Clone(bucketName), key, time.Now()})
 	}
-	if e.current == nil || len(e.current) >= maxExaminedFileCount || time.Since(e.startTime) > examinationTimeout {
+	if e.current == nil || len(e.current) >= maxExaminedFileCount || time.Since(e.startTime) > e.getTimeout() {
 		e.previous, e.current, e.startTime = e.current, make(map[examinedFile][]examinedKey), time.Now()
 	}
 	e.current[file] = keys[max(len(keys)-maxKeysPerFile, 0):]
 }
 
 func (b *bucket) identifyFile(info fs.FileInfo) examinedFile {
-	return examinedFile{accessKey: b.user.AccessKey, programName: b.programName, inode: getAttributes(info).Inode}
+	return examinedFile{accessKey: b.user.AccessKey, inode: getAttributes(info).Inode}
 }
 
 func (f examinedFile) selectKey(key objectKey) examinedFile {
@@ -102,39 +95,7 @@ func (b *bucket) recordRead(key objectKey, info fs.FileInfo, isDownload bool) {
 	file := b.identifyFile(info)
 	b.backend.examined.recordRead(file, b.name, key, isDownload)
 	b.backend.examined.recordRead(file.selectKey(key), b.name, key, isDownload)
-}
-
-// checkNotLinkTarget refuses the delete of a file's only name, key, if the program has just examined both key and
-// another key that still reaches that file. info describes the file.
-func (b *bucket) checkNotLinkTarget(key objectKey, info fs.FileInfo) error {
-	file := b.identifyFile(info)
-	if len(b.backend.examined.listKeys(file.selectKey(key))) == 0 {
-		return nil
+	if isDownload {
+		b.backend.listedLinks.recordRead(file, b.name, key, true)
 	}
-	for _, other := range b.backend.examined.listKeys(file) {
-		if other.bucketName == b.name && other.key == key {
-			continue
-		}
-		entry, err := b.files.Lstat(b.ctx, string(key))
-		if err != nil || !entry.Mode().IsRegular() || getAttributes(entry).LinkCount > 1 {
-			return err
-		}
-		otherBucket, err := b.backend.openBucketAs(b.user, other.bucketName)
-		if _, isAbsent := errors.AsType[s3err.S3Error](err); isAbsent {
-			continue
-		}
-		var target fs.FileInfo
-		if err == nil {
-			target, err = otherBucket.files.Stat(b.ctx, string(other.key))
-		}
-		if err := ignoreAbsence(err); err != nil {
-			return err
-		}
-		if err == nil && b.identifyFile(target) == file {
-			return describeError(s3err.ErrAccessDenied, fmt.Sprintf("%q in the bucket %q reaches this file through a "+
-				"symbolic link, and is no copy of it. Delete that link first, or repeat the delete %v after "+
-				"the last HEAD of either key.", other.key, other.bucketName, examinationTimeout))
-		}
-	}
-	return nil
 }

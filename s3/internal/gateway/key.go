@@ -24,22 +24,33 @@ func parseKey(key string) (objectKey, error) {
 	if len(key) > maxKeyBytes {
 		return "", s3err.GetKeyTooLongErr(int64(len(key)), maxKeyBytes)
 	}
-	for name := range strings.SplitSeq(strings.TrimSuffix(key, "/"), "/") {
-		switch {
-		case len(name) > maxComponentBytes:
-			return "", describeError(s3err.ErrKeyTooLong,
-				fmt.Sprintf("A component of the key has %d bytes, expected at most %d.", len(name), maxComponentBytes))
-		case name == "", name == ".", name == "..", strings.ContainsRune(name, 0), isHiddenName(name):
-			return "", describeError(s3err.ErrInvalidRequest,
-				fmt.Sprintf("The key has the component %q, which is reserved or is not a valid file name.", name))
-		}
+	if !utf8.ValidString(key) {
+		return "", describeError(s3err.ErrInvalidRequest, fmt.Sprintf("The key %q is not UTF-8.", key))
+	}
+	if err := checkComponents(key); err != nil {
+		return "", err
 	}
 	return objectKey(strings.Clone(key)), nil
 }
 
+// checkComponents refuses a key that cannot be the path of a listed entry.
+func checkComponents(key string) error {
+	for name := range strings.SplitSeq(strings.TrimSuffix(key, "/"), "/") {
+		switch {
+		case len(name) > maxComponentBytes:
+			return describeError(s3err.ErrKeyTooLong,
+				fmt.Sprintf("A component of the key has %d bytes, expected at most %d.", len(name), maxComponentBytes))
+		case name == "", name == ".", name == "..", strings.ContainsRune(name, 0), isHiddenName(name):
+			return describeError(s3err.ErrInvalidRequest,
+				fmt.Sprintf("The key has the component %q, which is reserved or is not a valid file name.", name))
+		}
+	}
+	return nil
+}
+
 // isHiddenName reports whether a directory entry is absent from the bucket.
 func isHiddenName(name string) bool {
-	return name == stagingName || !utf8.ValidString(name) || namespacepb.IsTemporaryName([]byte(name))
+	return name == stagingName || namespacepb.IsTemporaryName([]byte(name))
 }
 
 func (k objectKey) isDirectory() bool { return strings.HasSuffix(string(k), "/") }

@@ -55,3 +55,13 @@ func TestUploadIntoAProjectGivesNoDirectoryOutsideIt(t *testing.T) {
 	err := user.WriteFile(ctx, fmt.Sprintf("%s/%d/large", stagingName, alice.UID), make([]byte, 2<<20), 0o644)
 	knownbug.ExpectFailure(t, "gateways-12", err == nil, "the user writes more than the quota in the staging directory")
 }
+
+func TestMoveOntoALinkThroughTwoGatewaysKeepsTheFile(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(f.putObject("work", "reads"), f.files.Symlink(t.Context(), "work", "result"))
+	f.headObject("work")
+	f.headObject("result")
+	_ = f.addGateway(f.newSettings()).deleteObject("work")
+	_, _, err := f.getObject("result")
+	knownbug.ExpectFailure(t, "gateways-15", getErrorCode(err) == "NoSuchKey", "the delete has removed the only copy")
+}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -59,7 +60,7 @@ func (l *listing) visitDirectory(directoryKey string) error {
 			key += "/"
 		}
 		isPending := key > l.marker || child.IsDir() && strings.HasPrefix(l.marker, key)
-		if isPending && strings.HasPrefix(key, l.prefix) && len(key) <= maxKeyBytes && !isHiddenName(child.Name()) {
+		if isPending && strings.HasPrefix(key, l.prefix) && !isHiddenName(child.Name()) {
 			entries = append(entries, listedEntry{key, child})
 		}
 	}
@@ -87,14 +88,14 @@ func (l *listing) visitEntry(next listedEntry) error {
 		case errors.Is(err, fs.ErrPermission): // It is listed like an unreadable file, so that a download fails.
 		case err != nil:
 			return ignoreAbsence(err)
-		case !target.Mode().IsRegular():
+		case target.IsDir():
 			return nil
 		default:
 			next.entry = fs.FileInfoToDirEntry(target)
+			if err := l.recordListedLink(next.key, target); err != nil {
+				return err
+			}
 		}
-	case 0:
-	default:
-		return nil
 	}
 	l.addKey(next)
 	return nil
@@ -109,8 +110,13 @@ func findCommonPrefix(key, prefix, delimiter string) string {
 	return key[:len(prefix)+index+len(delimiter)]
 }
 
-// checkEncodable refuses a key that XML 1.0 cannot carry, unless the request has asked for URL encoding.
+// checkEncodable refuses a key that XML 1.0 cannot carry, unless the request has asked for URL encoding. It always
+// refuses one that is not UTF-8, which clients would decode as another key.
 func checkEncodable(request context.Context, key string) error {
+	if !utf8.ValidString(key) {
+		return describeError(s3err.ErrInvalidRequest,
+			fmt.Sprintf("The path %q is not UTF-8, so it has no key. Rename it on a mount.", key))
+	}
 	isInvalid := func(r rune) bool {
 		return r < ' ' && !strings.ContainsRune("\t\n\r", r) || r == 0xfffe || r == 0xffff
 	}
@@ -125,7 +131,7 @@ func checkEncodable(request context.Context, key string) error {
 // there, because a client would take an empty listing for deleted keys.
 func (l *listing) visitPrefix() error {
 	directoryKey := strings.Clone(l.prefix[:strings.LastIndexByte(l.prefix, '/')+1])
-	if _, keyErr := parseKey(directoryKey); keyErr != nil && directoryKey != "" || l.maxCount == 0 {
+	if checkComponents(directoryKey) != nil && directoryKey != "" || l.maxCount == 0 {
 		return nil //nolint:nilerr // No key has such a prefix.
 	}
 	link, err := l.findLinkedDirectory(strings.TrimSuffix(directoryKey, "/"))

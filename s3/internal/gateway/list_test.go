@@ -4,10 +4,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // listKeys returns the keys and common prefixes of all pages.
@@ -39,8 +43,7 @@ func TestListingHasEachKeyOnceInByteOrder(t *testing.T) {
 	}
 	f.startUpload("a/unfinished", "data")
 	temporary, err := f.files.CreateTemporary(ctx, "a", 0o644)
-	f.requireSuccess(err, f.writeFile("a/\xff", ""), f.files.Symlink(ctx, "..", "a/cycle"),
-		f.files.Symlink(ctx, "absent", "a/dangling"))
+	f.requireSuccess(err, f.files.Symlink(ctx, "..", "a/cycle"), f.files.Symlink(ctx, "absent", "a/dangling"))
 	defer temporary.Discard()
 
 	prefixes := []string{"", "a", "a/", "a/c", "a/c/", "b", "b/c/", "absent/", "a0/", "/", stagingName + "/"}
@@ -71,6 +74,40 @@ func TestKeyThatXMLCannotCarryNeedsURLEncoding(t *testing.T) {
 	listed, err := f.s3.ListObjects(t.Context(), &s3.ListObjectsInput{Bucket: bucketName, EncodingType: "url"})
 	require.NoError(t, err)
 	require.Equal(t, "a%01b", *listed.Contents[0].Key)
+}
+
+func (f *fixture) createPipe(path string) error {
+	tree := clientcore.GetTree(f.files)
+	entry, err := tree.ResolveNewEntryName(f.Context(), path, false)
+	if err == nil {
+		_, err = tree.CreateEntry(f.Context(), entry, &namespacepb.Create{Mode: syscall.S_IFIFO | 0o644})
+	}
+	return err
+}
+
+func TestListingIsCompleteOrFails(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	deepDirectory := "long/" + strings.Repeat(strings.Repeat("d", maxComponentBytes)+"/", 4)
+	f.requireSuccess(f.files.MkdirAll(ctx, deepDirectory, 0o755), f.writeFile(deepDirectory+"file", ""),
+		f.putObject("special/", ""), f.createPipe("special/pipe"),
+		f.files.MkdirAll(ctx, "latin1/\xe9", 0o755), f.writeFile("latin1/\xe9/file", ""))
+	for _, prefix := range []string{"long/", deepDirectory} {
+		require.Equal(t, []string{deepDirectory + "file"}, f.listKeys(prefix, "", 1))
+	}
+	f.requireGetCode("KeyTooLongError", deepDirectory+"file")
+
+	require.Equal(t, []string{"special/", "special/pipe"}, f.listKeys("special/", "/", 1))
+	f.requireGetCode("AccessDenied", "special/pipe")
+	require.NoError(t, f.deleteObject("special/pipe"))
+	require.Equal(t, []string{"special/"}, f.listKeys("special/", "/", 1))
+
+	require.Equal(t, []string{"latin1/", "long/", "special/"}, f.listKeys("", "/", 1))
+	for _, delimiter := range []string{"", "/"} {
+		_, err := f.s3.ListObjectsV2(ctx, &s3.ListObjectsV2Input{
+			Bucket: bucketName, Prefix: new("latin1/"), Delimiter: &delimiter, EncodingType: "url",
+		})
+		f.requireCode("InvalidRequest", err)
+	}
 }
 
 func TestUploadListingHasEachUploadOfItsPrefixOnce(t *testing.T) {

@@ -108,7 +108,9 @@ func (f *fileBackend) UploadPartCopy(
 		if r.Checksum.Type != types.ChecksumTypeFullObject {
 			r.Checksum = checksum{}
 		}
-		r.Restriction = source.restriction
+		if r.Restriction = source.restriction; source.isDestination {
+			r.SelfCopy = newVersionRange(source.info, offset)
+		}
 		return r, err
 	})
 	if err != nil {

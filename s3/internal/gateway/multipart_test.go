@@ -293,3 +293,39 @@ func TestEndedUploadKeepsNoKey(t *testing.T) {
 	completed.key = aborted.key
 	f.requireCode("NoSuchUpload", f.completeUpload(completed))
 }
+
+func TestCopyByPartsOntoItselfKeepsTheFile(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	first, second := newRandomText(minPartBytes), newRandomText(minPartBytes)
+	f.requireSuccess(f.putObject("object", first+second), f.files.Link(ctx, "object", "link"))
+	copyParts := func(offsets ...int) testUpload {
+		created, err := f.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+			Bucket: bucketName, Key: new("object"), Metadata: map[string]string{"stage": "final"},
+		})
+		require.NoError(t, err)
+		u := testUpload{key: created.Key, id: created.UploadId}
+		for index, offset := range offsets {
+			number := new(int32(index + 1))
+			part, err := f.s3.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
+				Bucket: bucketName, Key: u.key, UploadId: u.id, PartNumber: number, CopySource: new("runs/object"),
+				CopySourceRange: new(fmt.Sprintf("bytes=%d-%d", offset, offset+minPartBytes-1)),
+			})
+			require.NoError(t, err)
+			u.parts = append(u.parts, types.CompletedPart{PartNumber: number, ETag: part.CopyPartResult.ETag})
+		}
+		return u
+	}
+	u := copyParts(0, minPartBytes)
+	f.requireSuccess(f.completeUpload(u), f.completeUpload(u))
+	require.EqualValues(t, 2, getAttributes(f.statPath("object")).LinkCount)
+	require.Equal(t, "final", f.headObject("object").Metadata["stage"])
+	f.requireObject("object", first+second)
+
+	u = copyParts(0, minPartBytes)
+	f.requireSuccess(f.writeFile("object", second+second), f.completeUpload(u))
+	f.requireObject("object", first+second)
+	f.requireSuccess(f.completeUpload(copyParts(minPartBytes, 0)))
+	f.requireObject("object", second+first)
+	f.requireSuccess(f.completeUpload(copyParts(0)))
+	f.requireObject("object", second)
+}

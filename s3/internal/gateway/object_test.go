@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"bufio"
 	"cmp"
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -23,6 +25,28 @@ import (
 )
 
 func computeETag(contents string) string { return fmt.Sprintf(`"%x"`, md5.Sum([]byte(contents))) }
+
+// Like boto3, this client sends the whole body before it reads the response.
+func TestRefusedUploadIsReadToItsEnd(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.cluster.SetQuota(t.Context(), f.directory, client.QuotaAmount{Bytes: 1 << 20}))
+	presigned, err := s3.NewPresignClient(f.s3).PresignPutObject(t.Context(),
+		&s3.PutObjectInput{Bucket: bucketName, Key: new("large")})
+	require.NoError(t, err)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, presigned.URL,
+		strings.NewReader(strings.Repeat("x", 128<<20)))
+	require.NoError(t, err)
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", request.Host)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, request.Write(connection))
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(body), "QuotaExceeded")
+}
 
 func TestObjectsAreFiles(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()

@@ -33,6 +33,20 @@ type record struct {
 	ObjectName string `json:"object_name,omitempty"`
 	// Restriction is set for a part that was copied.
 	Restriction restriction `json:"restriction,omitzero"`
+	// SelfCopy is set for a part that was copied from its upload's key, and for a claim if all parts were, in order.
+	SelfCopy versionRange `json:"self_copy,omitzero"`
+}
+
+// versionRange starts at Offset of a version with Size bytes.
+type versionRange struct {
+	Inode   uint64 `json:"inode"`
+	Version uint64 `json:"version"`
+	Size    int64  `json:"size"`
+	Offset  int64  `json:"offset"`
+}
+
+func newVersionRange(info fs.FileInfo, offset int64) versionRange {
+	return versionRange{getAttributes(info).Inode, getAttributes(info).Version, info.Size(), offset}
 }
 
 // headers are returned as they were sent.
@@ -148,7 +162,7 @@ type openedFile struct {
 func (b *bucket) openFile(path string) (*openedFile, error) {
 	file, err := b.files.Open(b.ctx, path)
 	if errors.Is(err, syscall.EINVAL) {
-		err = syscall.ENOENT // A special file is not an object.
+		err = syscall.EACCES // A special file is listed like an unreadable one, so that its download fails.
 	}
 	if err != nil {
 		return nil, err

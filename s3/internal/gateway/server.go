@@ -45,6 +45,7 @@ func New(cluster *client.Client, settings *config.S3Settings, registerer prometh
 	s := &Server{
 		backend: &fileBackend{
 			cluster: cluster, ctx: context.Background(), downloadPermits: semaphore.NewWeighted(maxRequestCount),
+			listedLinks: examinedKeys{timeout: listedLinkTimeout},
 		},
 		requests: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "vulcan_s3_requests_total", Help: "S3 requests, by HTTP method and status.",
@@ -75,6 +76,7 @@ func (s *Server) Serve(ctx context.Context, reportAddress func(net.Addr)) error 
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithAllowAnyRegion(), s3api.WithHealth(config.S3HealthPath),
 		s3api.WithConcurrencyLimiter(maxConnectionCount, maxRequestCount), s3api.WithWrapListener(s.wrapListener),
 		s3api.WithMiddleware("/", s.countRequest), s3api.WithMiddleware("/", refuseUnsupportedFeatures),
+		s3api.WithMiddleware("/", discardUnreadBody),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) {
 			reportAddress(addresses[0])
 			close(isListening)
