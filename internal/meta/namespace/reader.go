@@ -236,9 +236,20 @@ func (r Reader) ReadExtents(request *namespacepb.ReadExtentsRequest) (*namespace
 	if err != nil {
 		return nil, err
 	}
+	pages, size := r.newPageReader(getNumber(inode)), version.GetSize()
 	limit := clampLimit(request.Limit, namespacepb.MaxPageExtents)
-	extents, hasMore, err := blocklist.Read(r.newPageReader(getNumber(inode)), version.GetRoot(), request.Offset, limit)
-	size := version.GetSize()
+	base, err := r.readVersion(inode, request.BaseVersion)
+	if err != nil && !fserr.Is(err, fserr.NotFound) {
+		return nil, err
+	}
+	if base != nil && request.Offset == 0 {
+		edits, isComplete, err := blocklist.ListDifferences(pages, base.Root, version.GetRoot(), limit)
+		if isComplete || err != nil {
+			edits = slices.DeleteFunc(edits, func(edit *namespacepb.Extent) bool { return len(edit.Hash) == 0 })
+			return &namespacepb.ReadExtentsResponse{Extents: edits, EndOffset: size, Size: size}, err
+		}
+	}
+	extents, hasMore, err := blocklist.Read(pages, version.GetRoot(), request.Offset, limit)
 	return &namespacepb.ReadExtentsResponse{
 		Extents: extents, EndOffset: getEndOffset(extents, hasMore, size), Size: size,
 	}, err

@@ -393,3 +393,33 @@ func TestScanMarksRefusesFenceAboveHorizon(t *testing.T) {
 	_, err := f.tryListMarks(f.epoch - 1)
 	require.True(t, fserr.Is(err, fserr.Conflict), "%v", err)
 }
+
+func TestBlockListOmitsTheRangesOfItsBaseVersion(t *testing.T) {
+	f := newFile(t)
+	const size = 500
+	var extents []*namespacepb.Extent
+	for offset := range uint64(size) {
+		extents = append(extents, f.makeExtents(offset, fmt.Sprint(offset%2))...)
+	}
+	base := f.commit(&namespacepb.Commit{Size: size, Extents: extents}).Number
+	hole := []*namespacepb.Extent{{Offset: 9, Length: 1}}
+	edits := slices.Concat(f.makeExtents(7, "x"), hole, f.makeExtents(400, "y"))
+	edited := f.commit(&namespacepb.Commit{BaseVersion: base, Size: size, Extents: edits}).Number
+	readExtents := func(baseVersion uint64, limit uint32) (offsets []uint64, endOffset uint64) {
+		page, err := f.shard.NewReader().ReadExtents(
+			&namespacepb.ReadExtentsRequest{Inode: f.inode, Version: edited, BaseVersion: baseVersion, Limit: limit})
+		require.NoError(t, err)
+		for _, extent := range page.Extents {
+			offsets = append(offsets, extent.Offset)
+		}
+		return offsets, page.EndOffset
+	}
+	offsets, endOffset := readExtents(base, 3)
+	require.Equal(t, []uint64{7, 400}, offsets)
+	require.EqualValues(t, size, endOffset)
+	for baseVersion, limit := range map[uint64]uint32{base: 2, edited + 1: 3} { // Too many edits, and an absent base.
+		offsets, endOffset = readExtents(baseVersion, limit)
+		require.Equal(t, []uint64{0, 1, 2}[:limit], offsets)
+		require.EqualValues(t, limit, endOffset)
+	}
+}

@@ -99,13 +99,18 @@ func (c *blockChecker) addFile(ctx context.Context, scanned *namespacepb.Scanned
 	if state.Version == nil {
 		return c.addManifest(ctx, state.Attributes)
 	}
-	err := c.addVersion(ctx, referrer{inode: inode, isHistory: state.Attributes.LinkCount == 0}, state.Version)
+	_, err := c.addVersion(ctx, referrer{inode: inode, isHistory: state.Attributes.LinkCount == 0}, state.Version, 0)
 	if err != nil || scanned.HasOnlyNewestVersion {
 		return err
 	}
+	var baseVersion uint64
 	return c.source.scanVersions(ctx, inode, func(retained *namespacepb.RetainedVersion) error {
 		version := &namespacepb.Version{Number: retained.Number, Size: retained.Size}
-		return c.addVersion(ctx, referrer{inode: inode, isHistory: true}, version)
+		isComplete, err := c.addVersion(ctx, referrer{inode: inode, isHistory: true}, version, baseVersion)
+		if isComplete {
+			baseVersion = version.Number
+		}
+		return err
 	})
 }
 
@@ -127,24 +132,27 @@ func (c *blockChecker) addManifest(ctx context.Context, root *namespacepb.Attrib
 	return nil
 }
 
-func (c *blockChecker) addVersion(ctx context.Context, origin referrer, version *namespacepb.Version) error {
+// addVersion may omit the blocks of baseVersion, which is 0 or has been added completely for origin.
+func (c *blockChecker) addVersion(
+	ctx context.Context, origin referrer, version *namespacepb.Version, baseVersion uint64,
+) (isComplete bool, _ error) {
 	for extents, endOffset := version.GetExtents(), version.GetEndOffset(); ; {
 		for _, extent := range extents {
 			if err := c.addBlock(ctx, origin, extent); err != nil {
-				return err
+				return false, err
 			}
 		}
 		if endOffset >= version.GetSize() {
-			return nil
+			return true, nil
 		}
-		page, err := c.source.readExtents(ctx, origin.inode, version.Number, endOffset)
+		page, err := c.source.readExtents(ctx, origin.inode, version.Number, baseVersion, endOffset)
 		if isReclaimed(err) {
 			if !origin.isHistory { // confirmDamage checks the version that replaced this one.
 				c.damaged[origin] = &fileDamage{isUnlisted: true}
 			}
-			return nil
+			return false, nil
 		} else if err != nil {
-			return fmt.Errorf("read the block list of inode %d: %w", origin.inode, err)
+			return false, fmt.Errorf("read the block list of inode %d: %w", origin.inode, err)
 		}
 		extents, endOffset = page.Extents, page.EndOffset
 	}

@@ -72,9 +72,11 @@ func (s *clusterSource) getInode(ctx context.Context, inode ids.Inode) (*namespa
 }
 
 func (s *clusterSource) readExtents(
-	ctx context.Context, inode ids.Inode, version, offset uint64,
+	ctx context.Context, inode ids.Inode, version, baseVersion, offset uint64,
 ) (*namespacepb.ReadExtentsResponse, error) {
-	request := &namespacepb.ReadExtentsRequest{Inode: uint64(inode), Version: version, Offset: offset}
+	request := &namespacepb.ReadExtentsRequest{
+		Inode: uint64(inode), Version: version, BaseVersion: baseVersion, Offset: offset,
+	}
 	return leaderclient.Call(ctx, s.client.GetRouter(), s.client.GetMap().GetShard(inode.Slot()),
 		namespacepb.ReadExtents, request)
 }

@@ -804,7 +804,9 @@ type ReadExtentsRequest struct {
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Offset  uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// 0 or anything above MaxPageExtents means MaxPageExtents.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Unless it is 0, the response may omit the ranges that are the same in this version.
+	BaseVersion   uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -863,6 +865,13 @@ func (x *ReadExtentsRequest) GetOffset() uint64 {
 func (x *ReadExtentsRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *ReadExtentsRequest) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
 	}
 	return 0
 }
@@ -1593,12 +1602,13 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\bR\x03end\x12:\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x1c.vulcan.namespace.InodeStateR\tdirectory\x121\n" +
 	"\x05hints\x18\x04 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\x123\n" +
-	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"r\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"\x95\x01\n" +
 	"\x12ReadExtentsRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"|\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12!\n" +
+	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\"|\n" +
 	"\x13ReadExtentsResponse\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.vulcan.namespace.ExtentR\aextents\x12\x1d\n" +
 	"\n" +
