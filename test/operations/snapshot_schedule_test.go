@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"math"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -64,6 +66,47 @@ func TestClientCredentialsCannotRemoveScheduledSnapshot(t *testing.T) {
 	f.RequireCommand("snapshot", "run")
 	require.Equal(t, scheduled.PinnedBytes, readSeries().PinnedBytes)
 	require.Len(t, readSeries().Snapshots, 1)
+}
+
+func TestOwnersSnapshotsLeaveRoomForTheSchedule(t *testing.T) {
+	t.Parallel()
+	f := fixture{testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: 3, MountCount: 1}), t}
+	ctx, mountConfig := t.Context(), f.GetConfigPath(f.ListNodes(localcluster.RoleMount)[0])
+	files, err := client.Connect(ctx, client.Options{ConfigFile: mountConfig})
+	require.NoError(t, err)
+	defer files.Close()
+	require.NoError(t, files.Mkdir(ctx, "/data", 0o755))
+	f.RequireCommand("quota", "set", "/data", "--bytes", "1MiB")
+	f.scheduleOnce("/data")
+	rewriteFile := func(contents string) {
+		require.NoError(t, files.WriteFile(ctx, "/data/file", []byte(strings.Repeat(contents, 450<<10)), 0o644))
+	}
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		require.NoError(t, err)
+		rewriteFile(name)
+		_, err = files.CreateSnapshot(ctx, "/data", name, client.SnapshotOptions{})
+	}
+	require.ErrorIs(t, err, syscall.EDQUOT)
+
+	// Long names stand for the thousands of snapshots that fill the record of a series.
+	core, directory := clientcore.Get(files), lookupTopDirectory(t, files, "data")
+	shard := core.Control.GetMap().GetShard(ids.Inode(directory).Slot())
+	for id, nameBytes := uint64(1), 256<<10; nameBytes > 0; id++ {
+		series, err := snapshot.NewStore(core).ReadSeries(ctx, directory)
+		require.NoError(t, err)
+		filler := &snapshotpb.Snapshot{Name: strings.Repeat("x", nameBytes), Root: series.Snapshots[3].Root}
+		_, err = leaderclient.Call(ctx, core.Control.GetRouter(), shard, snapshotpb.UpdateSeries, &snapshotpb.Update{
+			Id: id, Directory: directory, ExpectedRevision: series.Revision, Path: series.Path,
+			Action: &snapshotpb.Update_Publish{Publish: &snapshotpb.Publication{
+				Snapshot: filler, Project: series.Project, Epoch: math.MaxUint64,
+			}},
+		})
+		if err != nil {
+			require.True(t, fserr.Is(err, fserr.Invalid), "%v", err)
+			nameBytes /= 2
+		}
+	}
+	require.Equal(t, 1, decodeOutput[snapshot.RunResult](t, f.RequireCommand("snapshot", "run", "--json")).CreatedCount)
 }
 
 func TestScheduleIgnoresOtherSnapshotWithItsName(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -32,6 +33,8 @@ type markWriter struct {
 	store *Store
 	// template has the fields that all updates of the set share.
 	template *snapshotpb.Update
+	// onlyCounts is set if the writer logs nothing.
+	onlyCounts bool
 
 	// mu guards the fields below during addTree.
 	mu          sync.Mutex
@@ -61,6 +64,17 @@ func (w *markWriter) addTree(ctx context.Context, previousRoot, root *snapshotpb
 	return w.logChunk(ctx)
 }
 
+func (w *markWriter) addSnapshots(ctx context.Context, snapshots []*snapshotpb.Snapshot) error {
+	var previousRoot *snapshotpb.Entry
+	for _, snapshot := range snapshots {
+		if err := w.addTree(ctx, previousRoot, snapshot.Root); err != nil {
+			return err
+		}
+		previousRoot = snapshot.Root
+	}
+	return nil
+}
+
 func (w *markWriter) addBlock(ctx context.Context, reference *snapshotpb.BlockReference) error {
 	hash, err := block.HashFromBytes(reference.Hash)
 	w.mu.Lock()
@@ -73,7 +87,9 @@ func (w *markWriter) addBlock(ctx context.Context, reference *snapshotpb.BlockRe
 		clear(w.isMarked)
 	}
 	w.isMarked[mark] = true
-	w.markedBytes += uint64(reference.Length)
+	if w.markedBytes += uint64(reference.Length); w.onlyCounts {
+		return nil
+	}
 	if w.chunk.Marks = binary.BigEndian.AppendUint64(w.chunk.Marks, uint64(mark)); len(w.chunk.Marks) < markChunkBytes {
 		return nil
 	}
@@ -107,21 +123,18 @@ func (s *Store) compactMarks(ctx context.Context, directory uint64) error {
 		return nil
 	}
 	marks := s.newMarkWriter(series)
-	var previousRoot *snapshotpb.Entry
-	for _, snapshot := range series.Snapshots {
-		if err := marks.addTree(ctx, previousRoot, snapshot.Root); err != nil {
-			return err
-		}
-		previousRoot = snapshot.Root
+	if err := marks.addSnapshots(ctx, series.Snapshots); err != nil {
+		return err
 	}
 	update := marks.newUpdate()
 	update.Action = &snapshotpb.Update_Compact{Compact: true}
 	return s.sendUpdate(ctx, update)
 }
 
-// checkPinLimit returns EDQUOT if the series of project may not pin addedBytes more.
-func (s *Store) checkPinLimit(ctx context.Context, project, addedBytes uint64) error {
-	rootShard := s.getShard(uint64(ids.RootInode))
+// checkPinLimit returns EDQUOT if the series of export's project may not pin addedBytes more. For a scheduled
+// snapshot only the scheduled ones count, so that an owner's snapshots cannot stop a schedule.
+func (s *Store) checkPinLimit(ctx context.Context, export *Export, addedBytes uint64) error {
+	project, rootShard := export.publication.Project, s.getShard(uint64(ids.RootInode))
 	usage, err := leaderclient.Call(ctx, s.core.Control.GetRouter(), rootShard, namespacepb.GetUsage,
 		&namespacepb.GetUsageRequest{Group: uint32(rootShard)})
 	var limitBytes uint64
@@ -134,12 +147,42 @@ func (s *Store) checkPinLimit(ctx context.Context, project, addedBytes uint64) e
 		return err
 	}
 	pinnedBytes, err := s.CountPinnedBytes(ctx)
-	if total := pinnedBytes[project] + addedBytes; err == nil && total > limitBytes {
+	total := pinnedBytes[project] + addedBytes
+	if err == nil && total > limitBytes && export.publication.Snapshot.IsScheduled {
+		total, err = s.countScheduledBytes(ctx, export)
+	}
+	if err == nil && total > limitBytes {
 		return fmt.Errorf("%w: the project's snapshots would pin %s, and may pin %s, %d times its quota; "+
 			"delete a snapshot or raise the quota",
 			syscall.EDQUOT, humanize.IBytes(total), humanize.IBytes(limitBytes), pinLimitFactor)
 	}
 	return err
+}
+
+// countScheduledBytes returns what export and the scheduled snapshots of its project would pin without the others.
+func (s *Store) countScheduledBytes(ctx context.Context, export *Export) (uint64, error) {
+	all, err := snapshottree.ListAllSeries(ctx, s.core.Control)
+	if err != nil {
+		return 0, err
+	}
+	var total uint64
+	for _, series := range all {
+		if series.Directory == export.directory {
+			series.Snapshots = append(series.Snapshots, export.publication.Snapshot)
+		} else if series.Project != export.publication.Project {
+			continue
+		}
+		marks := s.newMarkWriter(series)
+		marks.onlyCounts = true
+		err := marks.addSnapshots(ctx, slices.DeleteFunc(series.Snapshots, func(snapshot *snapshotpb.Snapshot) bool {
+			return !snapshot.IsScheduled
+		}))
+		if err != nil {
+			return 0, err
+		}
+		total += marks.markedBytes
+	}
+	return total, nil
 }
 
 // CountPinnedBytes returns the bytes that the series of each project keep.

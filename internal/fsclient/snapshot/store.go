@@ -118,7 +118,7 @@ func (s *Store) PublishExport(ctx context.Context, export *Export, request Reque
 		if err := marks.addTree(ctx, previousRoot, created.Root); err != nil {
 			return err
 		}
-		if err := s.checkPinLimit(ctx, export.publication.Project, marks.markedBytes); err != nil {
+		if err := s.checkPinLimit(ctx, export, marks.markedBytes); err != nil {
 			return errors.Join(err, marks.discardMarks(ctx))
 		}
 		update := marks.newUpdate()
