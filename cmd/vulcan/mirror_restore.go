@@ -39,6 +39,9 @@ it is complete. Run it as root to restore the owners.`,
 				return err
 			}
 			root, err := mirror.FindNewestRoot(ctx, opened, selector)
+			if err == nil && selector.Name == "" {
+				err = mirror.CheckNewestRoot(ctx, cluster, opened, opened.Location, root)
+			}
 			if err != nil {
 				return err
 			}

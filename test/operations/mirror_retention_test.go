@@ -14,6 +14,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/mirror"
 )
@@ -187,6 +188,8 @@ func TestMirrorLagsAfterDeletionOfItsNewestSnapshot(t *testing.T) {
 	require.Positive(t, getLagSeconds())
 	f.requireMirror("push", "/data", "TARGET")
 	require.Zero(t, getLagSeconds())
+	f.requireMirror("delete", "TARGET", "wednesday", "--config", filepath.Join(t.TempDir(), "absent.toml"))
+	knownbug.ExpectFailure(t, "mirror-delete-lag", getLagSeconds() == 0, "a deletion without a cluster leaves no lag")
 }
 
 func TestMirrorRestoreSkipsOnlyEntriesWithDamagedBlocks(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/s3server"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
@@ -228,6 +229,15 @@ func TestMirrorThatLostItsNewestRootRestoresNoOlderSnapshot(t *testing.T) {
 	require.NoError(t, opened.DeleteRecord(t.Context(), newest.ID))
 	f.requireMirror("delete", "TARGET", newest.ID)
 	f.requireMirror("verify", "TARGET")
+
+	f.requireMirror("push", "/data", "TARGET")
+	for _, record := range []string{newest.ID, "confirmed-" + newest.ID} {
+		require.NoError(t, opened.DeleteRecord(t.Context(), record))
+	}
+	f.requireMirrorFailure(1, "the target has lost the snapshot", "restore", "TARGET", "/older")
+	f.requireMirror("restore", "TARGET", "/older", "--snapshot", "first")
+	isIntact := f.RunCommand(f.makeArguments("verify", "TARGET")...).ExitCode == 0
+	knownbug.ExpectFailure(t, "missing-mirror-record", isIntact, "a target without both records passes")
 }
 
 func TestDamagedMirrorFailsVerifyAndRestoreUntilItIsRepaired(t *testing.T) {

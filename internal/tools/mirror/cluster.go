@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -66,6 +68,31 @@ func NewPush(ctx context.Context, cluster *client.Client, directory string) (Pus
 		}
 	}
 	return push, err
+}
+
+// CheckNewestRoot fails if cluster has pushed a later snapshot of root's directory to location, and target has lost it.
+// Only that cluster can tell such a target from an earlier state of it.
+func CheckNewestRoot(ctx context.Context, cluster *client.Client, target Target, location string, root Root) error {
+	core := clientcore.Get(cluster)
+	if root.ClusterId != core.Control.GetMap().Record().GetClusterId() {
+		return nil
+	}
+	series, err := snapshot.NewStore(core).ReadSeries(ctx, root.Series)
+	if errors.Is(treeclient.ConvertError(err), fs.ErrPermission) {
+		return nil // A scope hides the records of pushes.
+	}
+	pushedTimeNs := series.FindMirror(location).GetPushedTimeNs()
+	if err != nil || pushedTimeNs <= root.Snapshot.TimeNs {
+		return err
+	}
+	roots, err := ListRoots(ctx, target) // That push may have ended after the selection of root.
+	if err != nil || slices.ContainsFunc(roots, func(other Root) bool {
+		return other.GetSeries() == root.Series && other.GetSnapshot().GetTimeNs() >= pushedTimeNs
+	}) {
+		return err
+	}
+	return fmt.Errorf("the target has lost the snapshot of %s that this cluster has pushed; push again, or select the "+
+		"older one with --snapshot %s", time.Unix(0, pushedTimeNs).Format(time.RFC3339), root.ID)
 }
 
 // RecordOutdatedSeries makes the lag that cluster reports for the target at location count from the snapshots that

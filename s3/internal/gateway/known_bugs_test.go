@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/client"
@@ -64,4 +65,12 @@ func TestMoveOntoALinkThroughTwoGatewaysKeepsTheFile(t *testing.T) {
 	_ = f.addGateway(f.newSettings()).deleteObject("work")
 	_, _, err := f.getObject("result")
 	knownbug.ExpectFailure(t, "gateways-15", getErrorCode(err) == "NoSuchKey", "the delete has removed the only copy")
+}
+
+func TestPutWithAPrivateACLIsPrivate(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucketName, Key: new("file"), ACL: "private"})
+	require.NoError(t, err)
+	_, _, err = f.actAs(bob).getObject("file")
+	knownbug.ExpectFailure(t, "s3-private-acl", err == nil, "another user reads the object")
 }
