@@ -41,6 +41,24 @@ func allocateFreeSpace(t *testing.T, filler *os.File) {
 	}
 }
 
+func TestStoreOpensAfterAnotherProgramHasTakenTheReleasedSpace(t *testing.T) {
+	_, mountPath := mountImage(t)
+	store, blocks := openStore(t, Options{Directory: mountPath}), storagetest.MakeBlocks(10, 1000)
+	store.putBlocks(1, blocks...)
+	filler, err := os.CreateTemp(mountPath, "filler")
+	require.NoError(t, err)
+	defer filler.Close()
+	store.reopen(func() {
+		allocateFreeSpace(t, filler)
+		store.handleFullDisk() // An open is killed after this call.
+		store.releaseExpendableFiles()
+		allocateFreeSpace(t, filler)
+	})
+	store.requireBlocks(1, blocks...)
+	store.deleteBlocks(blocks...)
+	require.NoError(t, store.index.checkpoint(t.Context()))
+}
+
 func TestOpenWithoutAnyFreePageNamesTheRemedy(t *testing.T) {
 	_, mountPath := mountImage(t)
 	store, blocks := openStore(t, Options{Directory: mountPath}), storagetest.MakeBlocks(10, 1000)
@@ -49,7 +67,7 @@ func TestOpenWithoutAnyFreePageNamesTheRemedy(t *testing.T) {
 	require.NoError(t, err)
 	defer filler.Close()
 	store.reopen(func() {
-		// The interrupted open has released these files, and another program takes their space.
+		// Interrupted opens have released these files, and another program takes their space.
 		require.NoError(t, os.Remove(store.getReservePath()))
 		allocateFreeSpace(t, filler)
 		store.releaseExpendableFiles()

@@ -9,13 +9,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+	"golang.org/x/sys/unix"
 )
 
 // The index must write before the store can start or free any space. The reserve file keeps
-// the space for that from other programs.
+// the space for that from other programs. It is released by halves, so that one that takes the
+// released space leaves some for the next attempt.
 const (
 	reserveFileName     = "RESERVE"
 	maxReserveFileBytes = 2 * indexMemtableBytes
+	// minReleasedBytes exceeds one write of the index, which is repeated only once.
+	minReleasedBytes = 256 << 10
 
 	missingReserveAction = "the disk has no reserve file; delete a file of another program, or enlarge the disk"
 )
@@ -37,7 +41,10 @@ func (store *Store) restoreReserveFile() {
 	}
 	file, err := store.options.FS.OpenReadWrite(store.getReservePath(), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(file.Preallocate(0, size), file.Close())
+		if err = file.Preallocate(0, size); err == nil && file.Fd() != vfs.InvalidFd {
+			err = unix.Ftruncate(int(file.Fd()), size) // Preallocate keeps the length.
+		}
+		err = errors.Join(err, file.Close())
 	}
 	if store.hasReserveFile = err == nil || errors.Is(err, errors.ErrUnsupported); !store.hasReserveFile {
 		store.options.Logger.Warn("cannot allocate the reserve file", "error", err)
@@ -72,14 +79,27 @@ func (store *Store) checkFreeSpace() error {
 	return nil
 }
 
+// releaseReserve halves the reserve file, or deletes it if it is short. That of release 0.6.0 has the length 0.
+func (store *Store) releaseReserve() error {
+	store.reserveMu.Lock()
+	defer store.reserveMu.Unlock()
+	store.hasReserveFile = false
+	fs, path := store.options.FS, store.getReservePath()
+	if info, err := fs.Stat(path); err == nil && info.Size() >= 2*minReleasedBytes {
+		if file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err == nil {
+			err = errors.Join(unix.Ftruncate(int(file.Fd()), info.Size()/2), file.Close())
+			if err == nil {
+				return nil
+			}
+		}
+	}
+	return fs.Remove(path)
+}
+
 // handleFullDisk runs before the index repeats a write that has failed with ENOSPC.
 func (store *Store) handleFullDisk() {
-	store.reserveMu.Lock()
-	store.hasReserveFile = false
-	err := store.options.FS.Remove(store.getReservePath())
-	store.reserveMu.Unlock()
-	if err == nil {
-		store.options.Logger.Warn("the disk is full; released the reserve file")
+	if store.releaseReserve() == nil {
+		store.options.Logger.Warn("the disk is full; released space of the reserve file")
 	} else {
 		store.options.Logger.Error("the block index waits for free space: " + missingReserveAction)
 	}
