@@ -16,6 +16,24 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/storage/coding"
 )
 
+// maxCloneFillPercent leaves a margin to the use at which history is discarded.
+const maxCloneFillPercent = 80
+
+// checkSpareSpace refuses a new copy of hash, which a clone of its incomplete stripe needs, above maxCloneFillPercent.
+func (node *Node) checkSpareSpace(hash block.Hash) error {
+	if _, err := node.store.Lookup(hash); err == nil {
+		return nil
+	}
+	usage, _ := node.store.GetUsage() // A disk that does not answer counts with its last values.
+	usedBytes := float64(usage.LiveBytes + usage.GarbageBytes)
+	if 100*usedBytes < maxCloneFillPercent*(usedBytes+float64(usage.AvailableBytes)) {
+		return nil
+	}
+	return fserr.New(fserr.NoSpace, "the coded block lacks fragments and needs three copies, but storage node %q is "+
+		"%d%% full; wait for the absent nodes, or copy the file through a mount",
+		node.options.Name, maxCloneFillPercent)
+}
+
 // addFragmentMasks describes the node's fragments of hash in replica.
 func (node *Node) addFragmentMasks(hash block.Hash, verify bool, replica *storagepb.Replica) error {
 	fragments, err := node.store.ListFragments(hash)

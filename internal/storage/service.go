@@ -63,6 +63,11 @@ func (node *Node) handlePut(
 	if err != nil {
 		return nil, nil, err
 	}
+	if request.IsSpareSpaceOnly {
+		if err := node.checkSpareSpace(hash); err != nil {
+			return nil, nil, err
+		}
+	}
 	var stamp ids.Epoch
 	err = node.runWrite(ctx, request, []block.Hash{hash}, func() (err error) {
 		stamp, err = node.store.Put(hash, data, ids.Epoch(request.Epoch), node.getCacheHint(hash))

@@ -11,8 +11,17 @@
   `TestStampBuildsFragmentsThatRepairHasNotMoved`, `TestB1CheckCountsTenFragmentsAsThreeCopies`, `TestStampAsksOneHolderOfStripeBeforeItPutsCopies`,
   `TestCloneOfCodedFilesMakesNoCopyWithoutOneNode`.
 
-In the test of a rack's outage, clones of all 110 coded files fill the cluster. Five runs gave `ENOSPC` after 36 to 204 s in all. In a sixth, one clone was still
-in `retryDuringOutage` after 4 minutes; the cause was not examined. The subtest `clones of all stripes` is the expected failure.
+## Clones during a rack's outage
 
-Not built: a put that the node refuses above 80% of its space, for the stamps of clones and restores only. The clone would then fail early and leave room for
-saves. It needs a field of `PutRequest`, because the usage in the map lags, and a way to tell those stamps from a save's, whose refusal would lose data.
+In the test of a rack's outage, clones of all 110 coded files filled the cluster. Five runs gave `ENOSPC` after 36 to 204 s in all, and in a sixth one clone was still
+waiting after 4 minutes.
+
+- **Cause of the wait:** with three domains left and one of them full, most candidates still had space, so a put did not count as refused. It retried until its
+  timeout. It now ends once the map shows that the cluster is full and that no history is being freed.
+- **Fix of the filling:** `clone` and `restore` mark the context of their stamps. If such a stamp must copy a coded block, a node that is 80% full refuses the put.
+  The clone fails at once, after 33 to 35 files in that test, and saves continue. History is discarded only from 85%. The usage in the map lags, so the node decides.
+  The stamps of a save and of `copy_file_range` are not limited, because a refusal would fail programs that work today.
+- **Cost:** a clone or restore that would have fitted between 80% and 100%, at the price of history, now fails until the nodes return. Nodes of 0.6.0 ignore the limit.
+- **Still open:** copies pass those clones. Nine nodes cannot hold ten fragments on distinct nodes, and [nothing smaller than three copies](../spare-space-of-stripes.md)
+  then survives two further failures. The subtest `clones of all stripes` is the expected failure, and asserts that saves still succeed.
+- **Tests:** that subtest, and `TestPutDoesNotWaitForAFullRackThatNothingFrees`.

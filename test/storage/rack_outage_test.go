@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,12 +70,11 @@ func TestRackOutageFailsNoCallWithCopiesOrStripes(t *testing.T) {
 				return err
 			}
 			if test.fillsCluster {
-				// In the full cluster, a clone can wait for minutes before it fails.
-				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-				defer cancel()
-				err := cloneFiles(ctx)
-				hasSymptom := errors.Is(err, syscall.ENOSPC) || err != nil && ctx.Err() != nil
-				knownbug.ExpectFailure(t, "coding-3", hasSymptom, fmt.Sprint("clones fill the cluster: ", err))
+				err := cloneFiles(t.Context())
+				knownbug.ExpectFailure(t, "coding-3", errors.Is(err, syscall.ENOSPC),
+					fmt.Sprint("the clones lack space for their copies: ", err))
+				require.ErrorContains(t, err, "lacks fragments", "the clones have filled the cluster")
+				addFiles(2)
 				f.requireFiles()
 				return
 			}

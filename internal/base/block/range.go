@@ -19,6 +19,17 @@ func WithoutRedirect(ctx context.Context) context.Context {
 // AcceptsRedirect reports whether ctx does not derive from WithoutRedirect.
 func AcceptsRedirect(ctx context.Context) bool { return ctx.Value(withoutRedirectKey{}) == nil }
 
+type spareSpaceKey struct{}
+
+// WithSpareSpaceOnly returns a context for stamps whose failure loses nothing. If a coded block needs copies, they
+// may use only the space that costs no history.
+func WithSpareSpaceOnly(ctx context.Context) context.Context {
+	return context.WithValue(ctx, spareSpaceKey{}, true)
+}
+
+// IsSpareSpaceOnly reports whether ctx derives from WithSpareSpaceOnly.
+func IsSpareSpaceOnly(ctx context.Context) bool { return ctx.Value(spareSpaceKey{}) != nil }
+
 // Range is the bytes [Offset, Offset+Length) of a block of BlockLength bytes.
 type Range struct {
 	Hash        Hash

@@ -111,14 +111,18 @@ func New(options Options) *Client {
 // and does not reference data after it returns.
 func (c *Client) Put(ctx context.Context, hash block.Hash, data []byte, epoch ids.Epoch) error {
 	c.recordWriteEpoch(epoch)
-	_, err := c.runQuorum(ctx, c.newPutOperation(hash, data, epoch))
+	return c.runPut(ctx, c.newPutOperation(hash, data, epoch, false))
+}
+
+func (c *Client) runPut(ctx context.Context, put operation) error {
+	_, err := c.runQuorum(ctx, put)
 	if err == nil {
-		c.metrics.putBytes.Add(float64(len(data)))
+		c.metrics.putBytes.Add(float64(put.byteCount))
 	}
 	return err
 }
 
-func (c *Client) newPutOperation(hash block.Hash, data []byte, epoch ids.Epoch) operation {
+func (c *Client) newPutOperation(hash block.Hash, data []byte, epoch ids.Epoch, isSpareSpaceOnly bool) operation {
 	return operation{
 		name:          "put",
 		hash:          hash,
@@ -126,6 +130,8 @@ func (c *Client) newPutOperation(hash block.Hash, data []byte, epoch ids.Epoch) 
 		requiredCount: placement.CopyCount,
 		tracker:       c.puts,
 		window:        c.uploads,
+
+		isSpareSpaceOnly: isSpareSpaceOnly,
 		listNodes: func(clusterMap *placement.Map) []*placement.Node {
 			return c.puts.sortByHealth(clusterMap.GetCandidates(placement.GetGroup(hash)))
 		},
@@ -133,6 +139,7 @@ func (c *Client) newPutOperation(hash block.Hash, data []byte, epoch ids.Epoch) 
 			growStack(0)
 			request := &storagepb.PutRequest{
 				Hash: hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID),
+				IsSpareSpaceOnly: isSpareSpaceOnly,
 			}
 			response, _, err := storagepb.Put.Call(ctx, c.options.Pool, node.Address, request, data)
 			c.prober.slowNodes.Update(response.GetSlowNodes())

@@ -19,24 +19,28 @@ const maxStampRestartCount = 2
 
 // Stamp gives an existing block of blockLength bytes the guarantee of a Put
 // with epoch. It transfers the bytes only if neither three responsive candidates nor a
-// stripe have them, and fails like Get if the block no longer exists.
+// stripe have them, and fails like Get if the block no longer exists. See also block.WithSpareSpaceOnly.
 func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error {
 	c.recordWriteEpoch(epoch)
 	whole := block.Range{Hash: hash, BlockLength: blockLength, Length: blockLength}
 	// Each candidate that stampResponsiveCopies asks about a coded block has the whole stripe reread.
-	if c.stampStripe(ctx, whole, epoch, false) {
+	if isStamped, _ := c.stampStripe(ctx, whole, epoch, false); isStamped {
 		return nil
 	}
 	isStamped, err := c.stampResponsiveCopies(ctx, whole, epoch)
-	if isStamped || err != nil || c.stampStripe(ctx, whole, epoch, true) {
+	if isStamped || err != nil {
 		return err
+	}
+	isStamped, isCoded := c.stampStripe(ctx, whole, epoch, true)
+	if isStamped {
+		return nil
 	}
 	data, err := c.Get(ctx, whole)
 	if err != nil {
 		return err
 	}
 	defer bufpool.Put(data)
-	return c.Put(ctx, hash, data, epoch)
+	return c.runPut(ctx, c.newPutOperation(hash, data, epoch, isCoded && block.IsSpareSpaceOnly(ctx)))
 }
 
 // stampResponsiveCopies reports whether three candidates have stamped whole. If that is late or fails, ConfirmCopies

@@ -19,11 +19,14 @@ const maxStripeStampCount = 64
 // stampStripe reports whether one holder of a fragment has stamped the stripe of whole. It waits for that holder,
 // because every candidate of a coded block is as slow as the slowest owner, and a put would triple the block's space.
 // Unless isLastAttempt is set, it asks only the group's owners, and leaves one that fails a probe.
-func (c *Client) stampStripe(ctx context.Context, whole block.Range, epoch ids.Epoch, isLastAttempt bool) bool {
+// isCoded is set if a holder has shown a fragment.
+func (c *Client) stampStripe(
+	ctx context.Context, whole block.Range, epoch ids.Epoch, isLastAttempt bool,
+) (isStamped, isCoded bool) {
 	clusterMap := c.options.Maps.GetMap()
 	if record := clusterMap.Record(); record.Coding == nil || whole.BlockLength < fragment.MinBlockLength ||
 		record.GetClusterVersion() < version.Format8 {
-		return false
+		return false, false
 	}
 	nodes := clusterMap.GetCandidates(placement.GetGroup(whole.Hash))
 	if !isLastAttempt {
@@ -34,12 +37,12 @@ func (c *Client) stampStripe(ctx context.Context, whole block.Range, epoch ids.E
 		if replica.FragmentMask == 0 {
 			break
 		}
-		if deadline.IsZero() {
+		if !isCoded {
 			if c.stripeStampSlots.Acquire(ctx, 1) != nil {
 				break
 			}
 			defer c.stripeStampSlots.Release(1)
-			deadline = time.Now().Add(c.options.Timeout)
+			isCoded, deadline = true, time.Now().Add(c.options.Timeout)
 		}
 		callCtx, cancel := context.WithDeadline(ctx, deadline)
 		if !isLastAttempt {
@@ -49,8 +52,8 @@ func (c *Client) stampStripe(ctx context.Context, whole block.Range, epoch ids.E
 			Hashes: whole.Hash[:], Epoch: uint64(epoch), NodeId: uint32(node.ID), IsStripeOnly: true,
 		})
 		if cancel(); err == nil {
-			return slices.Equal(response.Stamped, []bool{true})
+			return slices.Equal(response.Stamped, []bool{true}), true
 		}
 	}
-	return false
+	return false, isCoded
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/history"
@@ -229,7 +230,8 @@ func (t *Copier) CopyContents(
 	}
 	t.Client.Meta.ReportUnleasedRead(source.GetInode())
 	source.RecordAccess()
-	if _, err := handle.CopyRange(ctx, openfile.Actor{Caller: t.Client.Caller}, source, 0, 0, size); err != nil {
+	actor := openfile.Actor{Caller: t.Client.Caller}
+	if _, err := handle.CopyRange(block.WithSpareSpaceOnly(ctx), actor, source, 0, 0, size); err != nil {
 		DiscardHandle(ctx, handle)
 		return destination.Path.WrapError("copy", err)
 	}

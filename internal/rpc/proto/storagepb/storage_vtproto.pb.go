@@ -27,6 +27,7 @@ func (m *PutRequest) CloneVT() *PutRequest {
 	r.Epoch = m.Epoch
 	r.MapVersion = m.MapVersion
 	r.NodeId = m.NodeId
+	r.IsSpareSpaceOnly = m.IsSpareSpaceOnly
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -437,6 +438,9 @@ func (this *PutRequest) EqualVT(that *PutRequest) bool {
 		return false
 	}
 	if this.NodeId != that.NodeId {
+		return false
+	}
+	if this.IsSpareSpaceOnly != that.IsSpareSpaceOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -918,6 +922,16 @@ func (m *PutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSpareSpaceOnly {
+		i--
+		if m.IsSpareSpaceOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.NodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeId))
@@ -1877,6 +1891,9 @@ func (m *PutRequest) SizeVT() (n int) {
 	if m.NodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeId))
 	}
+	if m.IsSpareSpaceOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2330,6 +2347,26 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpareSpaceOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpareSpaceOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
