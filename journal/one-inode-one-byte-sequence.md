@@ -40,8 +40,7 @@ stores sends a READ, at which a clean open takes the mapped copy. That also made
   can still list that page, so a sibling's READ waited for its eviction. The WRITE in turn waited, without a timeout, to evict the page
   that this READ had locked. A write now leaves a sibling's other stale pages to a goroutine, and stops waiting for a repair once a READ
   shows that the page was dropped. A write that raises a sibling's size still synchronizes it, so by reading it can form the same cycle.
-- Open (sibling-write-delay): that test still has stalls of 1 s, in which evictions wait for page locks during a WRITE. The probable
-  cause is a repair of the page that the write has locked itself, which only `repairTimeout` ends.
+- A write can wait for 1 s for the eviction of the page that it has locked itself: [sibling-write-delay](bugs/sibling-write-delay.md).
 
 ## The wait for a mapping
 

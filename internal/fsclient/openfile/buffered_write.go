@@ -21,7 +21,10 @@ const repairTimeout = time.Second
 // applyBufferedWrite omits the bytes that a later writeback has delivered. The caller holds w.mu.
 func (w *workingCopy) applyBufferedWrite(ctx context.Context, v *View, actor Actor, data []byte, offset int64) error {
 	written := filedata.Range{Start: offset, End: offset + int64(len(data))}
-	unapplied := evaluate(w.file, func() filedata.RangeSet { return v.pages.ListUnapplied(actor.RequestID, written) })
+	unapplied := evaluate(w.file, func() filedata.RangeSet {
+		v.pages.RecordWriter(actor.Thread, toPages(written.End-1, written.End))
+		return v.pages.ListUnapplied(actor.RequestID, written)
+	})
 	for _, next := range unapplied {
 		if err := w.writer.WriteAt(ctx, data[next.Start-offset:next.End-offset], next.Start); err != nil {
 			return err
@@ -32,12 +35,13 @@ func (w *workingCopy) applyBufferedWrite(ctx context.Context, v *View, actor Act
 
 // applyWriteback is writePages for the FUSE request requestID. The caller holds w.mu.
 func (w *workingCopy) applyWriteback(ctx context.Context, v *View, requestID uint64, data []byte, offset int64) error {
-	if err := w.writePages(ctx, v, data, offset); err != nil {
+	stores, err := w.writePages(ctx, v, data, offset)
+	if err != nil {
 		return err
 	}
 	w.file.mu.Lock()
 	defer w.file.mu.Unlock()
-	v.pages.RecordWriteback(requestID, filedata.Range{Start: offset, End: offset + int64(len(data))})
+	v.pages.RecordWriteback(requestID, filedata.Range{Start: offset, End: offset + int64(len(data))}, stores)
 	return nil
 }
 
@@ -45,7 +49,11 @@ func (w *workingCopy) applyWriteback(ctx context.Context, v *View, requestID uin
 func (v *View) recordPageEditLocked(c change, edited filedata.RangeSet) {
 	switch {
 	case c.blocksPages:
-		v.addRepairLocked(v, v.pages.RecordWrite(edited))
+		missed := v.pages.RecordWrite(edited)
+		if v.file.isUnmapAsynchronous() {
+			v.pages.RecordOverwrite(missed)
+		}
+		v.addRepairLocked(v, missed)
 	case c.isAllocation():
 		// The kernel zeroes a hole in its pages only after the reply, and a writeback may precede that.
 		v.pages.RecordWrite(nil)
@@ -94,7 +102,11 @@ func (v *View) repairPages(ctx context.Context) (firstErr error) {
 	for _, repair := range repairs {
 		ctx.Done() // It tells the mount that the request may block.
 		done := startTask(func() {
-			repair.view.evictPages(ctx, repair.pages, repair.view == v)
+			if repair.view == v {
+				v.evictPages(ctx, repair.pages, true)
+			} else {
+				repair.view.evictCachedPages(ctx, repair.pages)
+			}
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			repair.view.pages.StopWatch(repair.watch)
@@ -147,6 +159,25 @@ func (v *View) evictPages(ctx context.Context, pages filedata.Range, usesInodeLo
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	finish(hadInodeLock)
+}
+
+// evictCachedPages is evictPages, unless a running call for the same pages leaves none of them cached. A redundant
+// eviction can drop the page of a later READ, which the tracker then lists although a write can lock it. It takes no
+// lock of the inode, whose holder may be waiting for it.
+func (v *View) evictCachedPages(ctx context.Context, pages filedata.Range) {
+	f, done := v.file, make(chan struct{})
+	for {
+		running, isRunning := v.runningEvictions.LoadOrStore(pages, done)
+		if !isRunning {
+			break
+		}
+		<-running.(chan struct{})
+	}
+	defer close(done)
+	defer v.runningEvictions.Delete(pages)
+	if evaluate(f, func() bool { return v.pages.HasCached(filedata.RangeSet{pages}) }) {
+		v.evictPages(ctx, pages, false)
+	}
 }
 
 // startTask runs task in the background.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	maxRangeCount = 4096
 	// maxWritebackCount is the number of writebacks that can overtake one WRITE request and still be recognized.
 	maxWritebackCount = 1024
+	// maxStoreCount is the number of changed ranges above which none of a writeback's is recorded.
+	maxStoreCount = 256
 )
 
 // Tracker is not safe for concurrent use. The zero value has no pages.
@@ -31,7 +34,7 @@ type Tracker struct {
 	evictions []*filedata.RangeSet
 	// undrained has the evicted pages whose writeback may still be in flight.
 	undrained filedata.RangeSet
-	// overwritten has the bytes that another inode has changed in pages which have not been released since.
+	// overwritten has the bytes whose change a page may lack, until that page is released.
 	overwritten filedata.RangeSet
 	// drains is evictions for the running drains.
 	drains []*filedata.RangeSet
@@ -39,8 +42,13 @@ type Tracker struct {
 	diverged []*filedata.RangeSet
 	// mayHaveEvictedWrite is set if an eviction without the kernel's lock of the inode has followed the last write.
 	mayHaveEvictedWrite bool
-	// reread has the pages that the kernel has read since the start of that eviction, or of a running one.
+	// reread has the pages that the kernel has read since the start of that eviction, or of a running one. They may
+	// have been evicted again, with a writeback that lacks the running write.
 	reread filedata.RangeSet
+	// lastReader is the thread of the last READ that has added to reread.
+	lastReader procfs.ThreadID
+	// ownReread has pages whose last READ that thread has sent.
+	ownReread filedata.RangeSet
 	// writebacks has those since the last write.
 	writebacks []writeback
 	// watches has those that are neither done nor stopped.
@@ -49,6 +57,7 @@ type Tracker struct {
 
 type writeback struct {
 	filedata.Range
+	stores    filedata.RangeSet
 	requestID uint64
 }
 
@@ -73,6 +82,11 @@ func (t *Tracker) RecordMissing(pages filedata.Range) {
 	for _, diverged := range t.diverged {
 		diverged.Remove(pages.Start, pages.End)
 	}
+	t.notifyWatches(pages)
+}
+
+// notifyWatches notes that the kernel has dropped pages.
+func (t *Tracker) notifyWatches(pages filedata.Range) {
 	t.watches = slices.DeleteFunc(t.watches, func(watch *Watch) bool {
 		if watch.remaining.Remove(pages.Start, pages.End); len(watch.remaining) > 0 {
 			return false
@@ -101,7 +115,7 @@ func (t *Tracker) GetMaxSize() int64 {
 	return maxSize
 }
 
-// Done is closed once a READ of each of the pages has arrived since StartWatch.
+// Done is closed once a READ or the end of an eviction has shown the absence of each of the pages since StartWatch.
 func (w *Watch) Done() <-chan struct{} { return w.done }
 
 // StartWatch returns a Watch of pages, which the caller must pass to StopWatch.
@@ -114,11 +128,25 @@ func (t *Tracker) StartWatch(pages filedata.Range) *Watch {
 // StopWatch unregisters watch, which may be done.
 func (t *Tracker) StopWatch(watch *Watch) { t.watches = sliceedit.RemoveElement(t.watches, watch) }
 
-// RecordRead must run before the mount fetches the bytes for a READ of pages.
-func (t *Tracker) RecordRead(pages filedata.Range) {
+// RecordRead must run before the mount fetches the bytes for a READ of pages by thread, which is 0 if it is unknown.
+func (t *Tracker) RecordRead(pages filedata.Range, thread procfs.ThreadID) {
 	t.addCached(pages)
-	if t.mayHaveEvictedWrite || len(t.evictions) > 0 {
-		addBounded(&t.reread, pages)
+	if !t.mayHaveEvictedWrite && len(t.evictions) == 0 {
+		return
+	}
+	addBounded(&t.reread, pages)
+	if thread != t.lastReader || len(t.ownReread) >= maxRangeCount {
+		t.lastReader, t.ownReread = thread, nil
+	}
+	t.ownReread.Add(pages.Start, pages.End)
+}
+
+// RecordWriter must precede ListUnapplied for a buffered write by thread, which ends in lastPage. A thread sends no
+// READ between its copy into that page and its WRITE. So if it has sent the last READ of the page, the kernel has no
+// page there that lacks the write. It may have one that the write keeps locked, whose eviction would block.
+func (t *Tracker) RecordWriter(thread procfs.ThreadID, lastPage filedata.Range) {
+	if thread != 0 && thread == t.lastReader {
+		t.reread.RemoveAll(t.ownReread.Clip(lastPage.Start, lastPage.End))
 	}
 }
 
@@ -144,6 +172,7 @@ func (t *Tracker) BeginEviction(pages filedata.Range, needsDrain bool) (finish f
 	return func(hadInodeLock bool) {
 		t.evictions = sliceedit.RemoveElement(t.evictions, evicted)
 		for _, next := range *evicted {
+			t.notifyWatches(next)
 			for _, dropped := range t.ListCached(next) {
 				if needsDrain {
 					addBounded(&t.undrained, dropped)
@@ -151,7 +180,9 @@ func (t *Tracker) BeginEviction(pages filedata.Range, needsDrain bool) (finish f
 			}
 		}
 		t.cached.RemoveAll(*evicted)
-		t.reread.RemoveAll(*evicted)
+		if hadInodeLock {
+			t.reread.RemoveAll(*evicted)
+		}
 		t.mayHaveEvictedWrite = t.mayHaveEvictedWrite || !hadInodeLock
 		if !t.mayHaveEvictedWrite && len(t.evictions) == 0 {
 			t.reread = nil
@@ -171,8 +202,8 @@ func (t *Tracker) BeginDrain(pages filedata.Range) (finish func(isDrained bool))
 	}
 }
 
-// RecordOverwrite notes that another inode has changed edited. A writeback that outlasts the eviction of those pages
-// has the earlier bytes.
+// RecordOverwrite notes that the pages may lack a change of edited. A writeback that outlasts their eviction then has
+// the earlier bytes.
 func (t *Tracker) RecordOverwrite(edited filedata.RangeSet) {
 	for _, next := range edited {
 		t.overwritten.AddAll(t.ListUnreleased(next))
@@ -197,20 +228,26 @@ func (t *Tracker) HasDiverged(pages filedata.Range) bool {
 	})
 }
 
-// RecordWriteback notes that the mount has applied the writeback of pages with the FUSE request id requestID.
-func (t *Tracker) RecordWriteback(requestID uint64, pages filedata.Range) {
-	t.writebacks = append(t.writebacks[max(0, len(t.writebacks)+1-maxWritebackCount):], writeback{pages, requestID})
+// RecordWriteback notes that the mount has applied the writeback of pages with the FUSE request id requestID. stores
+// has bytes that it is known to have changed.
+func (t *Tracker) RecordWriteback(requestID uint64, pages filedata.Range, stores filedata.RangeSet) {
+	if len(stores) > maxStoreCount {
+		stores = nil
+	}
+	kept := t.writebacks[max(0, len(t.writebacks)+1-maxWritebackCount):]
+	t.writebacks = append(kept, writeback{pages, stores, requestID})
 }
 
-// ListUnapplied returns the parts of the buffered write with requestID that no later writeback has delivered.
+// ListUnapplied returns the parts of the buffered write with requestID that no later writeback has delivered. A page
+// that was read again may lack the write, so there only a changed byte counts as delivered.
 func (t *Tracker) ListUnapplied(requestID uint64, written filedata.Range) filedata.RangeSet {
 	unapplied := filedata.RangeSet{written}
 	for _, applied := range t.writebacks {
 		if applied.requestID > requestID {
-			unapplied.Remove(applied.Start, applied.End)
+			unapplied.RemoveAll(t.reread.ListGaps(applied.Start, applied.End))
+			unapplied.RemoveAll(applied.stores)
 		}
 	}
-	unapplied.AddAll(t.reread.Clip(written.Start, written.End))
 	return unapplied
 }
 
@@ -226,6 +263,6 @@ func (t *Tracker) RecordWrite(written filedata.RangeSet) (missed filedata.RangeS
 			t.addCached(filedata.Range{Start: first * pageBytes, End: limit * pageBytes})
 		}
 	}
-	t.mayHaveEvictedWrite, t.reread, t.writebacks = false, nil, nil
+	t.mayHaveEvictedWrite, t.reread, t.ownReread, t.writebacks = false, nil, nil, nil
 	return missed
 }

@@ -1,0 +1,14 @@
+# The writeback of a page that was read again dropped a write
+
+- **Found by** a variant of `ConcurrentCallsOnThreeInodesSeeEarlierOnes` with two processes on each of three opens, during the work on
+  [sibling-write-delay](sibling-write-delay.md).
+- **Symptom.** `pwrite` succeeded, and its byte never appeared: 14 of 80 runs on a loaded machine.
+- **Cause.** A WRITE omits the bytes that a later writeback has delivered, unless the page was read again after the write's copy. An eviction
+  deleted that record. So if the page was evicted, read, stored to and evicted again before the mount applied the WRITE, a writeback without
+  the write's byte counted as its delivery.
+- **Fix.** The record lasts until the next write, or an eviction under the kernel's lock of the inode. The writeback of such a page delivers only the
+  bytes that it has changed. Before Linux 6.16 that writeback can also outlast the eviction, and follow the WRITE. It now ignores the write's bytes, as
+  a sibling's does. That part was found by reading.
+- **Test.** `TestWritebackOfARereadPageDeliversOnlyItsStores`. The variant lost no `pwrite` in 1,400 runs. It is not in the suite, because it still stalls.
+- **Open (sibling-store-once).** In one of those runs a process missed a store through its own inode, which had followed a `pwrite` of the same byte.
+  The cause is unknown. It did not recur in the 900 runs that had a trace.
