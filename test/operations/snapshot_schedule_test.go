@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"context"
 	"math"
 	"strings"
 	"syscall"
@@ -107,6 +108,33 @@ func TestOwnersSnapshotsLeaveRoomForTheSchedule(t *testing.T) {
 		}
 	}
 	require.Equal(t, 1, decodeOutput[snapshot.RunResult](t, f.RequireCommand("snapshot", "run", "--json")).CreatedCount)
+}
+
+func TestSnapshotIsCreatedAfterOneThatHasLostItsTree(t *testing.T) {
+	f := startFixture(t, 3)
+	files, ctx := f.Connect(t), t.Context()
+	writeFiles(t, files, "/data", 1)
+	f.RequireCommand("snapshot", "create", "/data", "lost")
+	store, directory := snapshot.NewStore(clientcore.Get(files)), lookupTopDirectory(t, files, "data")
+	series, err := store.ReadSeries(ctx, directory)
+	require.NoError(t, err)
+	readNode := store.ReadNode
+	store.ReadNode = func(ctx context.Context, reference *snapshotpb.BlockReference) (*snapshotpb.Node, error) {
+		if reference.EqualVT(series.Snapshots[0].Root.Contents) {
+			reference = &snapshotpb.BlockReference{Hash: make([]byte, len(reference.Hash)), Length: reference.Length}
+		}
+		return readNode(ctx, reference)
+	}
+	writeFiles(t, files, "/data/added", 1)
+	_, err = store.CreateSnapshot(ctx, snapshot.Request{Directory: directory, Path: "/data", Name: "new"})
+	require.NoError(t, err)
+
+	expectedDigest := f.computeDigest("/data")
+	require.NoError(t, files.RemoveAll(ctx, "/data/0"))
+	require.NoError(t, files.Close())
+	f.collectGarbage("--retention", "0s")
+	f.RequireCommand("snapshot", "restore", "/data", "new", "--to", "/copy")
+	require.Equal(t, expectedDigest, f.computeDigest("/copy"))
 }
 
 func TestScheduleIgnoresOtherSnapshotWithItsName(t *testing.T) {

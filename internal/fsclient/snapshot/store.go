@@ -115,7 +115,12 @@ func (s *Store) PublishExport(ctx context.Context, export *Export, request Reque
 			previousRoot = series.Snapshots[count-1].Root
 		}
 		marks := s.newMarkWriter(series)
-		if err := marks.addTree(ctx, previousRoot, created.Root); err != nil {
+		err = marks.addTree(ctx, previousRoot, created.Root)
+		if fserr.Is(err, fserr.NotFound) && previousRoot != nil { // The previous snapshot may have lost tree blocks.
+			marks = s.newMarkWriter(series)
+			err = marks.addTree(ctx, nil, created.Root)
+		}
+		if err != nil {
 			return err
 		}
 		if err := s.checkPinLimit(ctx, export, marks.markedBytes); err != nil {
