@@ -47,7 +47,7 @@ func (o *offer) addUnchangedInode(inode unchangedInode, stableCtimeNs int64) {
 	if !o.table.isRevalidated(inode) {
 		state := o.reader.ReadLeasableState(inode.number)
 		if state == nil || !isStable(state.Attributes.CtimeNs, stableCtimeNs) ||
-			leasepb.HashAttributes(state.Attributes) != inode.attributeHash {
+			leasepb.HashAttributes(state.Attributes) != inode.attributeHash || o.mayHaveOtherParent(state) {
 			// The times in a directory lease may be outdated. With the current ones, a later call can succeed.
 			o.addDirectory(inode.number, 0)
 			return
@@ -55,6 +55,16 @@ func (o *offer) addUnchangedInode(inode unchangedInode, stableCtimeNs int64) {
 		inode.ctimeNs = state.Attributes.CtimeNs
 	}
 	o.unchangedInodes = append(o.unchangedInodes, inode)
+}
+
+// mayHaveOtherParent reports whether a copy of state with equal attributes can have another parent. The move of a
+// frozen directory changes no attribute.
+func (o *offer) mayHaveOtherParent(state *namespacepb.InodeState) bool {
+	if state.Attributes.Seal == nil || !state.Attributes.IsDirectory() {
+		return false
+	}
+	directory, err := o.reader.ReadInode(ids.Inode(state.Attributes.Inode))
+	return err != nil || directory.MoveCount > 0
 }
 
 func (t *table) isRevalidated(inode unchangedInode) bool {

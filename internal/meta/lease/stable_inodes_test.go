@@ -72,6 +72,31 @@ func TestN5InodeIsRevalidatedOnlyAfterItsHashIsLogged(t *testing.T) {
 	require.Equal(t, []int{0, 0, 1}, revalidatedCounts, "before, during and after the proposal")
 }
 
+func TestN5RevalidationRefusesAMovedFrozenDirectory(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	parent, request := f.client.MakeDirectory(root, "parent", 0), new(leasepb.ExtendRequest)
+	for _, name := range []string{"unmoved", "moved"} {
+		directory := f.client.MakeDirectory(root, name, 0)
+		f.client.Mutate(&namespacepb.ChangeSeal{
+			Inode: directory, Action: namespacepb.ChangeSeal_ACTION_FREEZE,
+			Mark: &namespacepb.SealMark{Root: directory, Id: 1},
+		})
+		request.StaleInodes = append(request.StaleInodes, directory)
+		hash := leasepb.HashAttributes(f.cluster.GetAttributes(directory))
+		request.AttributeHashes = append(request.AttributeHashes, hash)
+	}
+	f.client.Mutate(namespacetest.NewRename(root, "moved", parent, "moved"))
+	f.startLongLeases()
+	request.Lease = &namespacepb.LeaseRequest{Holder: 1}
+	// The first call requests the stable keys, which the maintenance logs.
+	_, err := f.Extend(request)
+	require.NoError(t, err)
+	require.NoError(t, f.RunMaintenance(t.Context()))
+	update, err := f.Extend(request)
+	require.NoError(t, err)
+	require.Equal(t, request.StaleInodes[:1], update.RevalidatedInodes)
+}
+
 func TestRevalidationRefusesAnOldAtime(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
 	file := f.startLongLeases()
