@@ -98,13 +98,12 @@ func testTruncatorWinsOnlyAsARewriter(f fixture) {
 	}
 }
 
-// The read fixes the writer's version before the other machine saves.
+// The first save fixes the writer's version before the other machine saves.
 func testTruncationRemovesEarlierSaves(f fixture) {
 	for _, initial := range []string{"", "0"} {
 		for _, written := range []string{"", "a"} {
 			f.a.saveFile(initial)
-			truncator := f.a.openFile(os.O_RDWR)
-			require.Equal(f, initial, truncator.readFrom(0))
+			truncator := f.a.openFile(os.O_RDWR).truncateTo(int64(len(initial))).syncFile()
 			f.b.openFile(os.O_WRONLY).truncateTo(0).writeAt(1, "b").closeFile()
 			truncator.truncateTo(0).writeAt(0, written).closeFile()
 			require.Equal(f, written, f.loadSavedFile(), "initial content %q", initial)

@@ -92,6 +92,12 @@ func TestRanksWriteANewFile(t *testing.T) {
 			})
 		}
 	}
+	// Rank 0 first writes a fill value to all rows, as HDF5 fills the chunks of a dataset.
+	runJobTest(t, cluster, components[0], "raw+prefill", func(j job) {
+		require.NoError(j, j.writeFile())
+		knownbug.ExpectFailure(j.T, "mpi-overlapping-ranks", j.checkFile() != nil,
+			"the job succeeds, but the file lacks the writes of some ranks")
+	})
 }
 
 func TestRanksWriteAnExistingFile(t *testing.T) {
@@ -121,7 +127,8 @@ func TestRanksWriteAnExistingFile(t *testing.T) {
 	// ROMIO truncates only in rank 0.
 	runJobTest(t, cluster, components[1], "raw+truncate", func(j job) {
 		j.saveOldFile(outputBytes)
-		knownbug.ExpectFailure(j.T, "mpi-existing-file", j.writeFile() == nil && j.checkFile() != nil,
+		require.NoError(j, j.writeFile())
+		knownbug.ExpectFailure(j.T, "mpi-existing-file", j.checkFile() != nil,
 			"the job succeeds, but the file lacks the writes of some ranks")
 	})
 }

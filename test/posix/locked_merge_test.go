@@ -64,7 +64,8 @@ func testLockedSaveUndoesNoTruncationOfItsMount(t *testing.T, f fixture) {
 
 func testLockedStoreUndoesNoWriteOfItsMount(t *testing.T, f fixture) {
 	a, b := f.getPaths("file")
-	saveFile(t, a, "....")
+	tail := strings.Repeat(".", os.Getpagesize())
+	saveFile(t, a, "...."+tail)
 	mapped := openFile(t, a, os.O_RDWR)
 	require.NoError(t, setRangeLock(mapped, unix.F_OFD_SETLKW, unix.F_WRLCK, 0, 0))
 	mapping := mapFile(t, mapped, 4, unix.PROT_READ|unix.PROT_WRITE)
@@ -73,11 +74,11 @@ func testLockedStoreUndoesNoWriteOfItsMount(t *testing.T, f fixture) {
 	writeStringAt(t, writer, "B", 2)
 	require.NoError(t, writer.Close())
 	if err := unix.Msync(mapping, unix.MS_SYNC); err == nil {
-		require.Equal(t, "A.B.", loadFile(t, b))
+		require.Equal(t, "A.B."+tail, loadFile(t, b))
 	} else {
 		require.ErrorIs(t, err, unix.EIO)
-		require.Equal(t, "..B.", loadFile(t, b))
-		require.Equal(t, "A...", loadUnpublishedRevision(t, f))
+		require.Equal(t, "..B."+tail, loadFile(t, b))
+		require.Equal(t, "A..."+tail, loadUnpublishedRevision(t, f))
 	}
 }
 

@@ -24,6 +24,8 @@ def write_raw_file(world: MPI.Intracomm, path: str, options: list[str]) -> None:
         file.Set_size(0)
     if "presize" in options:
         file.Set_size(ROUND_COUNT * world.size * make_row(0).nbytes)
+    if "prefill" in options and world.rank == 0:
+        file.Write_at(0, numpy.ones(ROUND_COUNT * world.size * ROW_LENGTH, dtype="i8"))
     world.Barrier()
     write_row = file.Write_at_all if "collective" in options else file.Write_at
     for index in range(world.rank, ROUND_COUNT * world.size, world.size):
