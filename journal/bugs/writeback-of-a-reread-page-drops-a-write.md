@@ -9,6 +9,13 @@
 - **Fix.** The record lasts until the next write, or an eviction under the kernel's lock of the inode. The writeback of such a page delivers only the
   bytes that it has changed. Before Linux 6.16 that writeback can also outlast the eviction, and follow the WRITE. It now ignores the write's bytes, as
   a sibling's does. That part was found by reading.
-- **Test.** `TestWritebackOfARereadPageDeliversOnlyItsStores`. The variant lost no `pwrite` in 1,400 runs. It is not in the suite, because it still stalls.
-- **Open (sibling-store-once).** In one of those runs a process missed a store through its own inode, which had followed a `pwrite` of the same byte.
-  The cause is unknown. It did not recur in the 900 runs that had a trace.
+- **Test.** `TestWritebackOfARereadPageDeliversOnlyItsStores`. The variant lost no `pwrite` in 3,900 runs. It is not in the suite, because it still stalls.
+
+## A store after a write that changed nothing
+
+- **Symptom.** With that fix, 5 of 3,900 runs still lost a store through a mapping. Four of them had a trace of all requests and evictions.
+- **Cause.** In all four, a writeback had delivered a write's byte and `msync` had saved it, before the mount applied the WRITE. That left the working copy
+  clean, so `editedRanges` was not reset. The next write then marked that byte as outdated too, and the writeback of a store to it was ignored.
+- **Wrong guesses.** A timeout of the repair, an early reply to a writeback, and a page that two siblings cache at once. Reading did not find it.
+- **Fix.** Each edit resets the ranges.
+- **Test.** `TestWriteThatChangedNothingIsNoPartOfTheNextEdit`.
