@@ -127,6 +127,7 @@ func (w *Writer) protectSharedBlocks(
 	} else {
 		for _, source := range sources {
 			source.uploadStartTime = time.Time{} // No copy was seen, so the save must check them first (B1).
+			source.isSharedWithoutStamp = true
 		}
 	}
 	addBlockReferences(shared, 1)

@@ -81,10 +81,13 @@ func (s *Store) restoreCopies(ctx context.Context, sources []*blockSource) (chec
 	}
 	request := blockclient.CopyRequest{
 		Blocks: make([]block.Range, len(sources)), CopyCachedBlock: s.options.Cache.CopyCachedBlock,
+		MinStamps: make([]ids.Epoch, len(sources)),
 	}
 	for index, source := range sources {
 		request.Blocks[index] = block.Range{Hash: source.hash, BlockLength: source.length}
-		request.MinStamps = append(request.MinStamps, ids.Epoch(source.stamp.Load()))
+		if !source.isSharedWithoutStamp {
+			request.MinStamps[index] = ids.Epoch(source.stamp.Load())
+		}
 	}
 	pin, err := s.retryUnderNewPins(ctx, func(epoch ids.Epoch) error {
 		request.Epoch = epoch

@@ -34,6 +34,8 @@ type blockSource struct {
 	referencedBytes atomic.Int64
 	// stamp is the epoch of this client's last put or stamp of the block.
 	stamp atomic.Uint64
+	// isSharedWithoutStamp is set if the stored copies can be older than stamp (G6). It never changes.
+	isSharedWithoutStamp bool
 	// uploadStartTime precedes every acknowledgement of the block's put, or of the stamp of a shared block.
 	uploadStartTime time.Time
 }
