@@ -162,7 +162,7 @@ func listMirrors(ctx context.Context, cluster *client.Client) ([]mirrorStatus, e
 func newMirrorStatusCommand(global *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:     "status",
-		Short:   "List the targets that the cluster has pushed to, with their lag",
+		Short:   "List the targets that the cluster has used, with their lag",
 		Example: "  vulcan mirror status",
 		Args:    cobra.NoArgs,
 		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, _ []string) error {

@@ -1,9 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -57,6 +62,7 @@ it is complete. Run it as root to restore the owners.`,
 			if finish(); err != nil {
 				return err
 			}
+			recordErr := recordRestoredTarget(ctx, cluster, arguments[1], opened.Location, options.KeyFile)
 			for _, entry := range damaged {
 				report.Failures = append(report.Failures,
 					restoreFailure{entry.Path, formatError(entry.Err), newRawPath(entry.Path)})
@@ -69,7 +75,7 @@ it is complete. Run it as root to restore the owners.`,
 					formatTreeSize(report.FileCount, report.DirectoryCount, report.Bytes), root.Snapshot.Name,
 					formatPath(string(root.Path)), root.GetTime().Format(time.RFC3339))
 			})
-			if err == nil && len(damaged) > 0 {
+			if err = cmp.Or(err, recordErr); err == nil && len(damaged) > 0 {
 				err = exitError{
 					fmt.Errorf("the tree is partial: %s", english.Plural(len(damaged), "failure", "")), exitOmitted,
 				}
@@ -82,4 +88,22 @@ it is complete. Run it as root to restore the owners.`,
 	addTargetFlags(command, &options)
 	addSelectorFlags(command, &selector)
 	return command
+}
+
+// recordRestoredTarget only warns without an administrator's credentials, which a restore does not need.
+func recordRestoredTarget(ctx context.Context, cluster *client.Client, destination, location, keyFile string) error {
+	keyFile, err := filepath.Abs(keyFile)
+	if err == nil {
+		err = mirror.RecordRestoredTarget(ctx, cluster, destination, location, keyFile)
+	}
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("%s is restored, but 'vulcan erase' searches %s only after a push to it: %w",
+		destination, location, err)
+	if errors.Is(err, fs.ErrPermission) {
+		fmt.Fprintln(os.Stderr, "Warning:", err)
+		return nil
+	}
+	return err
 }

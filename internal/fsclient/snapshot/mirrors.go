@@ -13,6 +13,23 @@ func (s *Store) SetMirror(ctx context.Context, directory uint64, mirror *snapsho
 	return s.sendUpdate(ctx, update)
 }
 
+// AddMirror is SetMirror for a directory at path that may never have had a snapshot or a schedule.
+func (s *Store) AddMirror(ctx context.Context, directory uint64, path string, mirror *snapshotpb.Mirror) error {
+	if err := s.SetMirror(ctx, directory, mirror); err != nil {
+		return err
+	}
+	// Only a schedule or a snapshot stores the path, which "vulcan mirror forget" needs once the directory is deleted.
+	return retryConflicts(func() error {
+		series, err := s.ReadSeries(ctx, directory)
+		if err != nil || len(series.Path) > 0 {
+			return err
+		}
+		update := newUpdate(series)
+		update.Path, update.Action = []byte(path), &snapshotpb.Update_SetSchedule{SetSchedule: new(snapshotpb.Schedule)}
+		return s.sendUpdate(ctx, update)
+	})
+}
+
 // LowerPushedTime records that the target at location has no snapshot after timeNs. It fails with the kind NotFound
 // if the series has no such mirror.
 func (s *Store) LowerPushedTime(ctx context.Context, directory uint64, location string, timeNs int64) error {

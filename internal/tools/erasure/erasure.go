@@ -36,7 +36,7 @@ const maxCollectionCount = 4
 
 // Options configures an Erasure.
 type Options struct {
-	// KeyFiles are tried on each mirror, after the key file of its last push.
+	// KeyFiles are tried on each mirror, after the key file of its last push. Each must open one.
 	KeyFiles []string
 	// ForgottenCaches has the locations of disk caches that no longer exist.
 	ForgottenCaches []string
@@ -71,25 +71,38 @@ type Erasure struct {
 func Start(ctx context.Context, tree *treeclient.Client, paths []string, options Options) (*Erasure, error) {
 	core := tree.Core
 	receipt := &Receipt{Format: receiptFormat, ClusterID: core.Control.GetMap().Record().ClusterId, Files: []File{}}
+	receipt.RestoreID = core.Control.GetMap().Record().ReplacedClusterId
 	for _, given := range paths {
 		cleaned := path.Join("/", given)
 		receipt.Paths, receipt.RawPaths = append(receipt.Paths, cleaned), append(receipt.RawPaths, []byte(cleaned))
 	}
 	receipt.StartTime = time.Unix(0, core.Clock.Now()).UTC()
 	receipt.NamedSince, receipt.UnmatchedPaths = receipt.StartTime, slices.Clone(receipt.RawPaths)
-	return newErasure(ctx, tree, receipt, options, true)
+	return newErasure(ctx, tree, receipt, options, math.MaxInt64)
 }
 
 // Resume continues the erasure of receipt. It leaves a file that has since got one of the paths.
 func Resume(ctx context.Context, tree *treeclient.Client, receipt *Receipt, options Options) (*Erasure, error) {
-	if clusterID := tree.Core.Control.GetMap().Record().ClusterId; clusterID != receipt.ClusterID {
+	record := tree.Core.Control.GetMap().Record()
+	if clusterID := record.ClusterId; clusterID != receipt.ClusterID {
 		return nil, fmt.Errorf("the receipt is for cluster %s, and this is cluster %s", receipt.ClusterID, clusterID)
 	}
-	return newErasure(ctx, tree, receipt, options, false)
+	if record.ReplacedClusterId == receipt.RestoreID {
+		return newErasure(ctx, tree, receipt, options, math.MinInt64)
+	}
+	// A restored cluster reuses the inode numbers that its backup lacks, so only paths and hashes identify the files.
+	receipt.FormerFiles, receipt.Files = append(receipt.FormerFiles, receipt.Files...), []File{}
+	receipt.RestoreID = record.ReplacedClusterId
+	e, err := newErasure(ctx, tree, receipt, options, receipt.StartTime.UnixNano())
+	if len(receipt.Files) > 0 {
+		receipt.NamedUntil = time.Time{} // The backup has brought names back.
+	}
+	return e, err
 }
 
+// newErasure adds to receipt the files that got one of its paths by maxStartNs.
 func newErasure(
-	ctx context.Context, tree *treeclient.Client, receipt *Receipt, options Options, addsFiles bool,
+	ctx context.Context, tree *treeclient.Client, receipt *Receipt, options Options, maxStartNs int64,
 ) (_ *Erasure, err error) {
 	e := &Erasure{
 		Receipt: receipt, core: tree.Core, tree: tree, options: options, clusterMap: tree.Core.Control.GetMap(),
@@ -99,7 +112,7 @@ func newErasure(
 		return nil, err
 	}
 	for _, rawPath := range receipt.RawPaths {
-		search := pathSearch{erasure: e, path: string(rawPath), addsFiles: addsFiles}
+		search := pathSearch{erasure: e, path: string(rawPath), maxStartNs: maxStartNs}
 		err := search.visitDirectory(ctx, uint64(ids.RootInode), string(rawPath[1:]), period{0, math.MaxInt64})
 		if err != nil {
 			return nil, fmt.Errorf("erase %s: %w", rawPath, err)

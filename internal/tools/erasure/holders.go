@@ -60,6 +60,7 @@ func (e *Erasure) ListHolders(ctx context.Context) error {
 		return err
 	}
 	e.addVersionsOfTrees(ctx, trees)
+	e.addUnmatchedKeyFiles(ctx, trees)
 	for _, raw := range e.Receipt.UnmatchedPaths {
 		e.Receipt.Outcomes = append(e.Receipt.Outcomes, Outcome{"path", string(raw), problemUnmatched})
 	}

@@ -20,9 +20,10 @@ import (
 
 // pathSearch follows a path through every present and retained directory that its components have named.
 type pathSearch struct {
-	erasure   *Erasure
-	path      string
-	addsFiles bool
+	erasure *Erasure
+	path    string
+	// maxStartNs excludes from the receipt the files that got the path later.
+	maxStartNs int64
 	// isMovedAway is set below an entry that was renamed away before an ancestor got its name.
 	isMovedAway bool
 }
@@ -57,7 +58,7 @@ func (s pathSearch) visitDirectory(ctx context.Context, directory uint64, suffix
 	if err != nil {
 		return err
 	}
-	if !isComplete && s.addsFiles {
+	if !isComplete && named.startNs <= s.maxStartNs {
 		e.Receipt.NamedSince = time.Time{}
 	}
 	for _, span := range spans {
@@ -70,7 +71,7 @@ func (s pathSearch) visitDirectory(ctx context.Context, directory uint64, suffix
 		case span.StartNs > named.endNs: // The directory had another path then.
 		case hasRest && isDirectory:
 			err = next.visitDirectory(ctx, span.Entry.Inode, rest, common)
-		case !s.addsFiles:
+		case common.startNs > s.maxStartNs:
 		case isPresent && isDirectory:
 			err = fmt.Errorf("%w; give the paths of its files", syscall.EISDIR)
 		case isPresent && span.Entry.Type == syscall.S_IFLNK:

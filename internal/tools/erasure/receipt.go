@@ -45,6 +45,9 @@ type File struct {
 type Receipt struct {
 	Format    int    `json:"format"`
 	ClusterID string `json:"cluster_id"`
+	// RestoreID identifies the restore of a backup in which the inode numbers of Files are valid. It is empty before
+	// the first restore, and in the receipts of release 0.6.0.
+	RestoreID string `json:"restore_id,omitempty"`
 	// IsComplete means that there is no holder, and that no outcome has a problem (S3).
 	IsComplete bool     `json:"is_complete"`
 	Paths      []string `json:"paths"`
@@ -61,6 +64,8 @@ type Receipt struct {
 	Holders    []Holder  `json:"holders"`
 	Outcomes   []Outcome `json:"outcomes"`
 	Hashes     []string  `json:"hashes"`
+	// FormerFiles has the Files of other restores, whose inode numbers may now belong to unrelated files.
+	FormerFiles []File `json:"former_files,omitempty"`
 }
 
 // GetBaseName returns the default name of the receipt's file, without an extension.

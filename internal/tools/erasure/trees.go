@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,6 +17,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/tools/mirror"
 	"github.com/vulcan-fs/vulcan/internal/tools/mirror/target"
 )
+
+const problemUnmatchedKey = `it opens no target of "vulcan mirror status", so its mirror was not searched; ` +
+	"push to that mirror, or omit the key if the mirror is destroyed"
 
 // tree is a snapshot in the cluster or at a mirror's target.
 type tree struct {
@@ -103,6 +107,20 @@ func (e *Erasure) addTarget(ctx context.Context, set *treeSet, record *snapshotp
 		set.targets[record.Location] = opened
 	}
 	return err
+}
+
+// addUnmatchedKeyFiles adds a problem for each given key that opens no recorded target, because its own target was
+// not searched. The restore of a backup loses the records of later pushes.
+func (e *Erasure) addUnmatchedKeyFiles(ctx context.Context, set *treeSet) {
+	locations := slices.Collect(maps.Keys(set.targets))
+	for _, keyFile := range e.options.KeyFiles {
+		if !slices.ContainsFunc(locations, func(location string) bool {
+			_, err := target.Open(ctx, target.Options{Location: location, KeyFile: keyFile})
+			return err == nil
+		}) {
+			e.Receipt.Outcomes = append(e.Receipt.Outcomes, Outcome{"key file", keyFile, problemUnmatchedKey})
+		}
+	}
 }
 
 // listSuffixes returns the erased paths that a snapshot of directory from timeNs may have. They include those that

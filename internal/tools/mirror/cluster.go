@@ -95,6 +95,24 @@ func CheckNewestRoot(ctx context.Context, cluster *client.Client, target Target,
 		"older one with --snapshot %s", time.Unix(0, pushedTimeNs).Format(time.RFC3339), root.ID)
 }
 
+// RecordRestoredTarget makes the target at location a mirror of destination, which was restored from it, so that an
+// erasure searches it. It does nothing if cluster has a record of that target.
+func RecordRestoredTarget(ctx context.Context, cluster *client.Client, destination, location, keyFile string) error {
+	core := clientcore.Get(cluster)
+	all, err := snapshottree.ListAllSeries(ctx, core.Control)
+	isRecorded := func(series *snapshotpb.Series) bool { return series.FindMirror(location) != nil }
+	if err != nil || slices.ContainsFunc(all, isRecorded) {
+		return treeclient.ConvertError(err)
+	}
+	state, err := clientcore.GetTree(cluster).AsRoot().ResolvePath(ctx, destination, treeclient.FollowLink)
+	if err == nil {
+		// PushedTimeNs stays 0, because detachLostRoots takes it as evidence of the directory's age.
+		record := &snapshotpb.Mirror{Location: location, KeyFile: keyFile}
+		err = snapshot.NewStore(core).AddMirror(ctx, state.Attributes.Inode, path.Join("/", destination), record)
+	}
+	return treeclient.ConvertError(err)
+}
+
 // RecordOutdatedSeries makes the lag that cluster reports for the target at location count from the snapshots that
 // remain there.
 func RecordOutdatedSeries(
