@@ -26,3 +26,6 @@
 - **Cost.** One optional field in a root, and one listing of the parent's history for each deleted directory. Snapshots stay until `mirror delete`
   if that history has expired, and after `mv /ref /ref.old; rm -r /ref.old`. Older commands still expire them.
 - **Test.** `TestMirrorExpiresOnlyDirectoriesThatWereDeletedAtThePushedPath`
+- **Regression** (regateways-1, 2), found by an independent model before any release. The relabelled series was not superseded, so a restore of its new
+  path returned it in place of the present directory, and a restore without `--path` found two directories. A series that moves to a path other than
+  the pushed one is now marked. `TestMirrorRestoresNoDirectoryThatWasOnlyDeletedAtThePath` shows it.

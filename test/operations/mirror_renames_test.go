@@ -107,6 +107,7 @@ func TestMirrorExpiresOnlyDirectoriesThatWereDeletedAtThePushedPath(t *testing.T
 	require.NoError(t, f.files.RemoveAll(ctx, "/old"))
 	f.pushNewFile("pushed")
 	f.requireRestoredDigest(archivedDigest, "--path", "/old/2025")
+	f.requireRestoredDigest(f.computeDigest("/data"))
 
 	require.NoError(t, f.files.Rename(ctx, "/data", "/2026"))
 	require.NoError(t, f.files.WriteFile(ctx, "/2026/late", nil, 0o644))
@@ -154,4 +155,18 @@ func TestMirrorKeepsDirectoryWhoseInodeNumberIsReusedAfterARestore(t *testing.T)
 	f.requireRestoredDigest(recreatedDigest, "--path", "/lab/runs/lost")
 	f.pushNewFile("wednesday", "--keep", "1")
 	require.Equal(t, []string{"final", "final", "final", "wednesday"}, f.listMirroredNames())
+}
+
+func TestMirrorRestoresNoDirectoryThatWasOnlyDeletedAtThePath(t *testing.T) {
+	f, ctx := startMirrorFixture(t), t.Context()
+	expectedDigest := f.pushNewFile("current")
+	writeFiles(t, f.files, "/staging", 1)
+	f.createSnapshot("/staging", "rejected")
+	f.requireMirror("push", "/staging", "TARGET")
+	require.NoError(t, f.files.Rename(ctx, "/data", "/previous"))
+	require.NoError(t, f.files.Rename(ctx, "/staging", "/data"))
+	require.NoError(t, f.files.RemoveAll(ctx, "/data"))
+	require.NoError(t, f.files.Rename(ctx, "/previous", "/data"))
+	f.requireMirror("push", "/staging", "TARGET")
+	f.requireRestoredDigest(expectedDigest, "--path", "/data")
 }

@@ -57,6 +57,8 @@ func (p *pusher) updateLabel(ctx context.Context, directory uint64, label series
 	}
 	path, isDeleted, err := p.findSeriesPath(ctx, directory)
 	if path != "" {
+		// No push of that path has sent the series, so a restore of it must prefer the directories that one has.
+		label.isSuperseded = label.isSuperseded || path != label.path && path != p.Path
 		label.path, label.isDeletedAtPath = path, isDeleted
 	}
 	return label, err
