@@ -19,3 +19,7 @@
   is deleted too. A link to a directory still causes a refusal for a minute. Each of the two tables has at most 131,072 entries.
 - **Test:** `TestMoveOntoALinkToItsSourceKeepsTheFile` with rclone, the `TestDelete...` tests of `aliases_test.go`, and the expected failure
   `TestMoveOntoALinkThroughTwoGatewaysKeepsTheFile`.
+- **Regression,** found by an independent model before any release: after any listing of a link, `aws s3 rm` and a new put of its target, or
+  `rclone sync --backup-dir`, left a stale copy in its place. A listed link now counts only if the target's directory was listed within a minute of
+  it, and the target was not copied. `rclone delete` just after a listing of the links still sends the requests of a move.
+  `TestListedLinkFollowsATargetThatIsReplacedWithoutAMoveOntoIt` shows it.

@@ -122,6 +122,19 @@ func TestDeleteCopiesItsFileToAListedDestinationOfAMove(t *testing.T) {
 	f.requireObject("protected/protected", "protected")
 }
 
+func TestListedLinkFollowsATargetThatIsReplacedWithoutAMoveOntoIt(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(f.putObject("published/", ""), f.putObject("work/sample", "first"),
+		f.files.Symlink(t.Context(), "../work/sample", "published/sample"))
+	f.listKeys("published/", "/", 1000)
+	f.requireSuccess(f.deleteObject("work/sample"), f.putObject("work/sample", "second"))
+	f.listKeys("published/", "/", 1000)
+	f.listKeys("work/", "/", 1000)
+	f.requireSuccess(f.copyObject("runs/work/sample", "backup"), f.deleteObject("work/sample"),
+		f.putObject("work/sample", "third"))
+	f.requireObject("published/sample", "third")
+}
+
 func TestDeleteOfALinkAndItsTargetLeavesNeither(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.requireSuccess(f.files.Mkdir(ctx, "published", 0o777))
@@ -132,6 +145,7 @@ func TestDeleteOfALinkAndItsTargetLeavesNeither(t *testing.T) {
 		objects = append(objects, types.ObjectIdentifier{Key: &target}, types.ObjectIdentifier{Key: &link})
 	}
 	f.listKeys("published/", "/", 1000)
+	f.listKeys("work/", "/", 1000)
 	deleted, err := f.s3.DeleteObjects(ctx,
 		&s3.DeleteObjectsInput{Bucket: bucketName, Delete: &types.Delete{Objects: objects}})
 	require.NoError(t, err)

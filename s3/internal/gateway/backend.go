@@ -40,7 +40,7 @@ type fileBackend struct {
 	// downloadPermits bounds the response bodies, which outlive their requests' handlers.
 	downloadPermits *semaphore.Weighted
 	// examined has the keys of HEAD requests, and listedLinks those of recordListedLink.
-	examined, listedLinks examinedKeys
+	examined, listedLinks, listedDirectories examinedKeys
 }
 
 // bucket is one user's access to one bucket.

@@ -45,6 +45,7 @@ func (f *fileBackend) openCopySource(
 		source.Discard()
 	} else if !source.isDestination {
 		address.bucket.recordRead(address.key, source.info, true)
+		f.listedLinks.forgetFile(address.bucket.identifyFile(source.info)) // This move omits no copy.
 	}
 	return source, err
 }

@@ -31,7 +31,8 @@ type examinedFile struct {
 type examinedKey struct {
 	bucketName string
 	key        objectKey
-	time       time.Time
+	// time is that of the last examination. Each since startTime was within examinationTimeout of the previous one.
+	startTime, time time.Time
 }
 
 // examinedKeys has the latest keys of each file, oldest first. Its zero value is empty.
@@ -71,14 +72,33 @@ func (e *examinedKeys) recordRead(file examinedFile, bucketName string, key obje
 	if isDownload && len(keys) == 0 {
 		return
 	}
-	keys = slices.DeleteFunc(keys, func(k examinedKey) bool { return k.bucketName == bucketName && k.key == key })
+	startTime := time.Now()
+	keys = slices.DeleteFunc(keys, func(k examinedKey) bool {
+		isSame := k.bucketName == bucketName && k.key == key
+		if isSame && time.Since(k.time) < examinationTimeout {
+			startTime = k.startTime
+		}
+		return isSame
+	})
 	if !isDownload {
-		keys = append(keys, examinedKey{strings.Clone(bucketName), key, time.Now()})
+		keys = append(keys, examinedKey{strings.Clone(bucketName), key, startTime, time.Now()})
 	}
 	if e.current == nil || len(e.current) >= maxExaminedFileCount || time.Since(e.startTime) > e.getTimeout() {
 		e.previous, e.current, e.startTime = e.current, make(map[examinedFile][]examinedKey), time.Now()
 	}
 	e.current[file] = keys[max(len(keys)-maxKeysPerFile, 0):]
+}
+
+func (e *examinedKeys) forgetFile(file examinedFile) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.current, file)
+	delete(e.previous, file)
+}
+
+// isConcurrent reports whether k and other were examined within examinationTimeout of each other.
+func (k examinedKey) isConcurrent(other examinedKey) bool {
+	return k.startTime.Sub(other.time) < examinationTimeout && other.startTime.Sub(k.time) < examinationTimeout
 }
 
 func (b *bucket) identifyFile(info fs.FileInfo) examinedFile {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -33,11 +34,30 @@ func (l *listing) recordListedLink(key string, target fs.FileInfo) error {
 	return ignoreAbsence(err)
 }
 
+// listMoveDestinations returns the links to file that were listed together with the directory of key.
+func (b *bucket) listMoveDestinations(key objectKey, file examinedFile) ([]examinedKey, error) {
+	links := b.backend.listedLinks.listKeys(file)
+	if len(links) == 0 {
+		return nil, nil
+	}
+	directory, err := b.files.Stat(b.ctx, key.getParent())
+	if err != nil {
+		return nil, err
+	}
+	listings := b.backend.listedDirectories.listKeys(b.identifyFile(directory))
+	return slices.DeleteFunc(links, func(link examinedKey) bool {
+		return !slices.ContainsFunc(listings, link.isConcurrent)
+	}), nil
+}
+
 // preserveLinks precedes the delete of key, whose file info describes. If a link cannot be replaced, it refuses the
 // delete until examinationTimeout after that link's examination.
 func (b *bucket) preserveLinks(key objectKey, info fs.FileInfo) error {
 	file := b.identifyFile(info)
-	others := b.backend.listedLinks.listKeys(file)
+	others, err := b.listMoveDestinations(key, file)
+	if err != nil {
+		return err
+	}
 	if len(b.backend.examined.listKeys(file.selectKey(key))) > 0 {
 		others = append(others, b.backend.examined.listKeys(file)...)
 	}

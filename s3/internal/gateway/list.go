@@ -53,6 +53,7 @@ func (l *listing) visitDirectory(directoryKey string) error {
 	} else if err != nil {
 		return err
 	}
+	l.backend.listedDirectories.recordRead(l.identifyFile(directory.info), l.name, objectKey(directoryKey), false)
 	var entries []listedEntry
 	for _, child := range children {
 		key := directoryKey + child.Name()

@@ -45,7 +45,8 @@ func New(cluster *client.Client, settings *config.S3Settings, registerer prometh
 	s := &Server{
 		backend: &fileBackend{
 			cluster: cluster, ctx: context.Background(), downloadPermits: semaphore.NewWeighted(maxRequestCount),
-			listedLinks: examinedKeys{timeout: listedLinkTimeout},
+			listedLinks:       examinedKeys{timeout: listedLinkTimeout},
+			listedDirectories: examinedKeys{timeout: listedLinkTimeout},
 		},
 		requests: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "vulcan_s3_requests_total", Help: "S3 requests, by HTTP method and status.",
