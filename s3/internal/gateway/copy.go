@@ -55,10 +55,10 @@ func (a objectAddress) openCopySource(destination objectAddress) (source copySou
 		return source, err
 	}
 	source.isDestination = a.isEqual(destination)
-	if source.restriction, err = readRestriction(source.openedFile); err == nil && source.restriction.Mode == 0 {
-		source.restriction, err = readDirectoryRestriction(a, destination)
-	}
-	if err != nil {
+	ofFile, fileErr := readRestriction(source.openedFile)
+	ofDirectories, err := readDirectoryRestriction(a, destination)
+	source.restriction = ofFile.combine(ofDirectories)
+	if err = cmp.Or(fileErr, err); err != nil {
 		source.Discard()
 	}
 	return source, err

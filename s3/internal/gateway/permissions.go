@@ -76,6 +76,8 @@ func (r restriction) combine(other restriction) restriction {
 		return other
 	case other.Mode == 0, r.GID == other.GID && r.Mode == other.Mode && string(r.ACL) == string(other.ACL):
 		return r
+	case r.GID == other.GID && len(r.ACL)+len(other.ACL) == 0:
+		return restriction{GID: r.GID, Mode: r.Mode & other.Mode}
 	default:
 		return restriction{GID: r.GID, Mode: ownerPermissions}
 	}

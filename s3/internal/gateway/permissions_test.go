@@ -89,6 +89,15 @@ func TestCopyHasTheReadersOfItsSource(t *testing.T) {
 	}
 }
 
+func TestCopyOfAGroupsFileKeepsTheRestrictionOfItsDirectory(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.requireSuccess(f.putObject("source/file", "secret"), f.files.Chmod(ctx, "source/file", 0o640))
+	for directoryMode, expected := range map[fs.FileMode]fs.FileMode{0o700: 0o600, 0o750: 0o640} {
+		f.requireSuccess(f.files.Chmod(ctx, "source", directoryMode), f.copyObject("runs/source/file", "copy"))
+		require.Equal(t, expected, f.statPath("copy").Mode())
+	}
+}
+
 func TestCopyOutOfAPrivateDirectoryIsPrivate(t *testing.T) {
 	f := newFixture(t)
 	f.requireSuccess(f.putObject("patients/a/file", "data"), f.files.Chmod(f.Context(), "patients", 0o700),
