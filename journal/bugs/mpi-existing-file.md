@@ -53,6 +53,9 @@ version (`possible_rewrite.go`). `O_TRUNC` keeps its rule.
 - **Cost.** Two sparse `ftruncate` rewriters on two machines make the calls of ranks, so they merge if disjoint, and the second can fail if not. The same holds at
   an `fsync` of one that writes backward. `RewritersOfAnyFileSaveWholeVersions` has a new rule for those cells. A truncator that has missed a save needs a
   second commit and two reads of the state. The first truncation of a descriptor that has read needs one read.
+- **Regressions** that an independent model found. A rewriter that saved before its first write merged like an idle rank, and its writes then left the other
+  version's tail. That now gives `EIO` (`checkLateRewrite`), where it won before. Winning would need a working copy that drops merged bytes. A rewriter that set
+  its size first failed at an `fsync` halfway, and now wins.
 - **Tests.** `TestRanksWriteAnExistingFile/ompio/*`, `TestTruncatingRanksMatchModel`, and the cases of `test/contract/truncating_ranks_test.go`.
 
 ## Only rank 0 truncates (open)

@@ -37,6 +37,8 @@ var parallelWriterCases = []func(fixture){
 	testTruncatorWinsOnlyAsARewriter,
 	testTruncationRemovesEarlierSaves,
 	testRanksThatSetTheSizeFirstMerge,
+	testRewriterThatSyncsBeforeItsWritesMixesNoVersions,
+	testRewriterThatSetsItsSizeFirstWins,
 	testWriterOfAWholeHoleWinsAfterItsSync,
 	testLockedOverwriteOfAShortFileMerges,
 	testFailedSaveIsInHistory,

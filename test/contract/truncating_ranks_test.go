@@ -123,3 +123,24 @@ func testRanksThatSetTheSizeFirstMerge(f fixture) {
 		}
 	}
 }
+
+func testRewriterThatSyncsBeforeItsWritesMixesNoVersions(f fixture) {
+	startRewriter := func() descriptor {
+		f.a.saveFile("0000")
+		rewriter := f.a.openFile(os.O_WRONLY).truncateTo(0)
+		f.b.openFile(os.O_WRONLY).truncateTo(0).writeAt(0, "bb").closeFile()
+		return rewriter.syncFile()
+	}
+	startRewriter().writeAt(0, "a").requireFailedSave()
+	require.Equal(f, "bb", f.loadSavedFile())
+	startRewriter().writeAt(0, "aaa").closeFile()
+	require.Equal(f, "aaa", f.loadSavedFile())
+}
+
+func testRewriterThatSetsItsSizeFirstWins(f fixture) {
+	f.a.saveFile("0000")
+	rewriter := f.a.openFile(os.O_WRONLY).truncateTo(0).truncateTo(2).writeAt(0, "a")
+	f.b.openFile(os.O_WRONLY).truncateTo(0).writeAt(0, "bbb").closeFile()
+	rewriter.syncFile().writeAt(1, "a").closeFile()
+	require.Equal(f, "aa", f.loadSavedFile())
+}

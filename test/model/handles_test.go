@@ -44,6 +44,7 @@ type handle struct {
 	// truncatedSaveCount saves then.
 	hasMergeableTruncation bool
 	truncatedSaveCount     int
+	hasMergedBeforeWrites  bool
 	// savedRanges are the ranges of earlier saves.
 	savedRanges []edit
 }
@@ -69,8 +70,11 @@ func (r *modelRun) saveContents(h *handle) errnos {
 		saved := save{edits: h.edits, owner: h.owner, isFill: h.isFill(), isOnlyExtension: h.isOnlyExtension()}
 		changed, missedCount := h.listChangedRanges(), len(file.saves)-h.unsaved.saveCount
 		hasOverwrittenFile, comparedMergeCount := h.hasOverwrittenFile(), r.comparedMergeCount
-		isPartial := h.hasMergeableTruncation
+		isPartial, hasMissedOtherClient := h.hasMergeableTruncation, h.hasMissedOtherClient()
 		switch {
+		case h.isLateRewrite():
+			r.conflictCount++
+			return errnos{syscall.EIO}
 		case missedCount == 0:
 			saved.keepsNoByte = h.unsaved.keptSize == 0
 		case h.mergeMissedSaves():
@@ -102,6 +106,8 @@ func (r *modelRun) saveContents(h *handle) errnos {
 		}
 		saved.isOverwrite = h.isRewriter && !isPartial && !saved.isFill && comparedMergeCount == r.comparedMergeCount
 		saved.hasExactSize = h.hasExactSize()
+		h.hasMergedBeforeWrites = h.hasMergeableTruncation && len(h.edits.writes) == 0 &&
+			(h.hasMergedBeforeWrites || hasMissedOtherClient && saved.undoneCount == 0)
 		file.addSave(saved, h.contents)
 		h.moveToNewestVersion()
 	}

@@ -96,7 +96,7 @@ func (h *handle) truncateContents(size, sequence int) {
 		isCurrent := h.unsaved.saveCount == len(h.node.saves)
 		if size == 0 && len(h.contents) > 0 {
 			h.hasMergeableTruncation = !h.isTruncator && h.unsaved.isSizedFirst && isCurrent && h.unsaved.baseSize > 0
-			h.truncatedSaveCount = h.unsaved.saveCount
+			h.truncatedSaveCount, h.hasMergedBeforeWrites = h.unsaved.saveCount, false
 		}
 		h.isTruncator = h.isTruncator || size == 0 && (len(h.contents) > 0 || !isCurrent && len(h.node.contents) > 0)
 		h.isRewriter = h.isRewriter || h.isTruncator

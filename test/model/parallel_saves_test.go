@@ -107,6 +107,25 @@ func (h *handle) mayReplaceNewest() bool {
 		(h.isRewriter || h.hasOverwrittenFile() || h.getWrittenPrefixSize() >= max(len(h.node.contents), 1))
 }
 
+// getOnlyWrittenPrefixSize returns the end of all writes of h if they leave no gap from offset 0, and otherwise 0.
+func (h *handle) getOnlyWrittenPrefixSize() (size int) {
+	compareStarts := func(a, b edit) int { return a.start - b.start }
+	for _, written := range slices.SortedFunc(slices.Values(h.edits.writes), compareStarts) {
+		if written.start > size {
+			return 0
+		}
+		size = max(size, written.end)
+	}
+	return size
+}
+
+// isLateRewrite reports whether h has merged before its first write, and then overwritten only the start of that data.
+func (h *handle) isLateRewrite() bool {
+	size, base := h.getOnlyWrittenPrefixSize(), h.unsaved.base
+	return h.hasMergedBeforeWrites && size < h.unsaved.keptSize && hasData(base[:size]) &&
+		hasData(base[size:h.unsaved.keptSize])
+}
+
 // winsAfterTruncation is mayReplaceNewest after a mergeable truncation, if another client has saved.
 func (h *handle) winsAfterTruncation() bool {
 	eraseWrites := func(contents []byte) []byte {
@@ -115,6 +134,11 @@ func (h *handle) winsAfterTruncation() bool {
 			clear(erased[min(written.start, len(erased)):min(written.end, len(erased))])
 		}
 		return erased
+	}
+	isTruncationSaved := h.truncatedSaveCount == h.unsaved.saveCount &&
+		h.node.saves[len(h.node.saves)-1].lastRewrite > h.unsaved.saveCount
+	if h.getOnlyWrittenPrefixSize() > 0 && (isTruncationSaved || !hasData(h.unsaved.base)) {
+		return true
 	}
 	return !hasData(eraseWrites(bytes.Repeat([]byte{1}, len(h.contents)))) || !hasData(eraseWrites(h.node.contents)) ||
 		!h.hasMissedOnly(func(missed save) bool { return !missed.isOverwrite })

@@ -45,6 +45,9 @@ type MergeOptions struct {
 
 // commitOrMerge publishes the changes of plan. The caller holds operationMu.
 func (w *Writer) commitOrMerge(ctx context.Context, plan *commitPlan) (*namespacepb.InodeState, error) {
+	if err := w.checkLateRewrite(ctx, plan); err != nil {
+		return nil, err
+	}
 	merge := plan.options.Merge
 	if merge != nil && merge.Refusal != nil && plan.options.LockedRanges == nil {
 		return w.mergeByComparison(ctx, plan)

@@ -94,10 +94,31 @@ func (p *commitPlan) winsAsRewrite(newest Version, written RangeSet) bool {
 	isOverwritten := newest.record.GetLastOverwrite() > p.parent.ID
 	switch {
 	case p.history.truncatedID != 0:
-		return isOverwritten || len(written.ListGaps(0, p.size)) == 0
+		// A rewriter may set its size first. Its working copy must have no bytes of other writers.
+		isPresized := len(written) == 1 && written[0].Start == 0 &&
+			(p.parent.allocatedBytes == 0 || p.history.isTruncationSavedIn(p.parent, newest))
+		return isOverwritten || isPresized || len(written.ListGaps(0, p.size)) == 0
 	case p.parent.Size == 0: // Any first write sets last_rewrite.
 		return isOverwritten
 	default: // An overwrite in place may be the single store of another mapping.
 		return newest.hasRewriteAfter(p.parent)
 	}
+}
+
+// checkLateRewrite fails with ErrUndoesSave if the writer has merged with others before its first write, and then
+// overwritten only the start of their bytes. It is a rewriter then, whose version would keep the rest of them.
+func (w *Writer) checkLateRewrite(ctx context.Context, plan *commitPlan) error {
+	if !plan.history.hasMergedBeforeWrites || plan.options.Merge == nil {
+		return nil
+	}
+	written, _ := plan.options.Merge.ListWrittenRanges()
+	if len(written) != 1 || written[0].Start != 0 {
+		return nil
+	}
+	for _, ranges := range []RangeSet{written, written.ListGaps(0, plan.keepSize)} {
+		if hasData, err := w.store.hasDataIn(ctx, plan.parent, ranges); err != nil || !hasData {
+			return err
+		}
+	}
+	return ErrUndoesSave
 }

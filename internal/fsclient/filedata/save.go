@@ -138,6 +138,8 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	if plan.parentID != w.version.ID {
 		w.keepReplacedContentLocked()
 	}
+	w.history.hasMergedBeforeWrites = w.history.truncatedID != 0 && !w.history.hasWrite &&
+		(w.history.hasMergedBeforeWrites || plan.parentID != w.version.ID)
 	w.recordSavedRangesLocked(plan.save)
 	defer plan.base.retain().release()
 	tail := w.resetWithTailLocked(successor, keepsBytes, plan.size)

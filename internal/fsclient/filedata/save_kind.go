@@ -27,6 +27,8 @@ type writeHistory struct {
 	truncatedID uint64
 	// hasWrite is set by any change but a truncation.
 	hasWrite bool
+	// hasMergedBeforeWrites is set from a merge of such a truncation without any write, until the next save of a write.
+	hasMergedBeforeWrites bool
 	// wasNonempty is set if the file had data, and not only a hole, at first.
 	wasNonempty bool
 	// hadSize is also set for a hole. Only then savedRanges has the lowest ranges that were saved.
@@ -46,7 +48,7 @@ func (w *Writer) MarkRewriter() {
 }
 
 func (h *writeHistory) recordTruncationToZero() {
-	h.isRewriter, h.isTruncator, h.truncatedID = true, true, 0
+	h.isRewriter, h.isTruncator, h.truncatedID, h.hasMergedBeforeWrites = true, true, 0, false
 }
 
 // ResetWriteHistory makes later saves independent of the saved changes, as after a new open.
