@@ -126,7 +126,7 @@ A caveat in the manual does not by itself close an entry: a wrong answer or a lo
 | K162 | A fence or failed lock lasts too long; a log fails after an expiry | Open | [lost-lock-other-descriptor](bugs/lost-lock-other-descriptor.md), [undone-sibling-lock](bugs/undone-sibling-lock.md), [record-10](bugs/record-10-log-save-across-expiry.md) |
 | K163 | A cut-off mount answers from leases; low space trims history | No promise | Departures that the README states. The answers are not stale |
 | K164, K174 | Configurations and faults without a test | No promise | Gaps of the tests, with no known failure of a promise |
-| K165 | The installed README has dead links to the journal | Open | The package omits `journal` |
+| K165 | The installed README has dead links to the journal | Fixed | [K165](bugs/K165-packaged-readme-has-dead-links.md) |
 | K169 | `mpirun` hangs in a test | Fixed | [K169](bugs/K169-mpirun-hangs-after-abort.md) |
 | K170 | A test of delayed stores times out | Fixed | By reading, without a deterministic test: [truncation-beside-killed-mapper](bugs/truncation-beside-killed-mapper.md) |
 | K171 | A test of LMDB locks failed once | Fixed | [unlock-misses-queued-writeback](bugs/unlock-misses-queued-writeback.md). The cause is inferred |
