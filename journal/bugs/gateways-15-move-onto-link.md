@@ -10,7 +10,8 @@
 - **No stateless rule exists.** `rclone move --size-only` sends two listings and a delete, like a user who looks before deleting. Only a false size in
   the listing would make it copy, and clients that read by the listed size would then truncate downloads. Another ETag does not help `--checksum`, which
   falls back to sizes if either side has no MD5. This is reasoned from the requests, and was not built.
-- **Open:** requests that reach different gateways, or a restarted one. Also `rclone dedupe --by-hash` (mount3-6), which sends one recursive listing
+- **Open:** requests that reach different gateways, or a restarted one. `rclone move --no-traverse` with `--size-only`, `--checksum` or
+  `--use-server-modtime` (regateways-5), which sends a `HEAD` only for the link, and lists only the source. Also `rclone dedupe --by-hash` (mount3-6), which sends one recursive listing
   and a delete, like `aws s3 sync --delete`. Counting that listing would turn every listed `latest` link into a stale copy at its target's delete. An
   ETag without the MD5 for links would make `rclone move --checksum` delete its source if the destination links to another file of the same size.
 - **Rejected:** storing the links in an extended attribute of their target, which all gateways would see. A listing would then change the `ctime` of

@@ -48,6 +48,9 @@ func (b *bucket) deleteFile(key objectKey) error {
 	if err == nil && info.IsDir() || err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
+	if err == nil && !info.Mode().IsRegular() { // A sync cannot upload one, so it would delete every special file.
+		return describeError(s3err.ErrAccessDenied, "The key names a special file. Delete it on a mount.")
+	}
 	if err == nil {
 		if err := b.preserveLinks(key, info); err != nil {
 			return err

@@ -98,8 +98,8 @@ func TestListingIsCompleteOrFails(t *testing.T) {
 
 	require.Equal(t, []string{"special/", "special/pipe"}, f.listKeys("special/", "/", 1))
 	f.requireGetCode("AccessDenied", "special/pipe")
-	require.NoError(t, f.deleteObject("special/pipe"))
-	require.Equal(t, []string{"special/"}, f.listKeys("special/", "/", 1))
+	f.requireCode("AccessDenied", f.deleteObject("special/pipe"))
+	require.Equal(t, []string{"special/", "special/pipe"}, f.listKeys("special/", "/", 1))
 
 	require.Equal(t, []string{"latin1/", "long/", "special/"}, f.listKeys("", "/", 1))
 	for _, delimiter := range []string{"", "/"} {
