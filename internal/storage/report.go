@@ -54,6 +54,7 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 		status := member.repairer.GetStatus()
 		report.CleanVersion, report.DegradedBlockCount = uint64(status.CleanVersion), uint64(status.DegradedCount)
 		report.RequestedBlockCount, report.AuditedVersion = uint64(status.RequestedCount), uint64(status.AuditedVersion)
+		report.SettledVersion = uint64(status.SettledVersion)
 		report.UnavailableBlockCount = uint64(status.UnavailableCount)
 		report.HandoffBlockCount = uint64(status.HandoffCount)
 		report.FallbackWriteCount, report.SpreadWriteCount = member.repairer.GetFallbackWriteCounts()
@@ -61,7 +62,8 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 	}
 	report.DegradedBlockCount += uint64(usage.UnverifiedCount)
 	if node.store.HasReplacedDirectory() || isClosed(node.unannouncedChange.Load()) {
-		report.CleanVersion, report.AuditedVersion = 0, 0 // Both may count on the blocks of a detached disk.
+		// These may count on the blocks of a detached disk.
+		report.CleanVersion, report.SettledVersion, report.AuditedVersion = 0, 0, 0
 	}
 	return report
 }

@@ -39,3 +39,18 @@ func TestStatusWaitsOnlyForTheSpreadOfEarlierFallbackWrites(t *testing.T) {
 	require.Empty(t, reportWrites(30, 10).ListUnspreadNodes(earlier))
 	require.Empty(t, reportWrites(0, 0).ListUnspreadNodes(earlier), "the node has restarted")
 }
+
+func TestFragmentsThatWaitForSpaceAreNoRepairInProgress(t *testing.T) {
+	f := newRackFixture(t, 4)
+	formatProblems := func(settledVersion uint64) string {
+		f.editReport = func(_ uint32, report *controlpb.StorageReport) {
+			report.CleanVersion, report.SettledVersion = 0, settledVersion
+		}
+		f.runTicks(time.Second)
+		return f.formatStorageProblems()
+	}
+	require.Contains(t, formatProblems(f.current.RepairVersion-1), "repair is in progress")
+	problems := formatProblems(f.current.RepairVersion)
+	require.NotContains(t, problems, "repair is in progress")
+	require.Contains(t, problems, "keep fragments for full nodes")
+}

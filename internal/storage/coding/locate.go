@@ -80,8 +80,14 @@ func (t *task) isUndecodable() bool {
 	return t.fragmentMasks != nil && bits.OnesCount32(mask) < fragment.DataCount
 }
 
-// computeSpread returns the size of a maximum matching between nodes and the indexes that they have.
-func (t *task) computeSpread(hasOwnFragment func(owner) bool) (spread int) {
+// computeSpread returns the size of the matching of matchHolders.
+func (t *task) computeSpread(hasOwnFragment func(owner) bool) int {
+	_, spread := t.matchHolders(hasOwnFragment)
+	return spread
+}
+
+// matchHolders returns a maximum matching between the indexes and the nodes that have them. 0 is no node.
+func (t *task) matchHolders(hasOwnFragment func(owner) bool) (matched [fragment.Count]ids.NodeID, spread int) {
 	masks := make(map[ids.NodeID]uint32, fragment.Count)
 	for id, mask := range t.fragmentMasks {
 		masks[id] = mask
@@ -91,7 +97,6 @@ func (t *task) computeSpread(hasOwnFragment func(owner) bool) (spread int) {
 			masks[target.ID] |= 1 << index
 		}
 	}
-	var matched [fragment.Count]ids.NodeID
 	var visitedMask uint32
 	var matchNode func(id ids.NodeID) bool
 	matchNode = func(id ids.NodeID) bool {
@@ -110,5 +115,5 @@ func (t *task) computeSpread(hasOwnFragment func(owner) bool) (spread int) {
 			spread++
 		}
 	}
-	return spread
+	return matched, spread
 }

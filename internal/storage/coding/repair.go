@@ -20,6 +20,8 @@ type Unfinished struct {
 	IsDegraded bool
 	// IsPending is false if the block is safe, can be found without an older map, and only waits for space or nodes.
 	IsPending bool
+	// IsSettled is set if the block is safe where it is, and only waits for space. It may need an older map.
+	IsSettled bool
 }
 
 // Round selects the fragments that RepairFragments repairs.
@@ -71,6 +73,7 @@ func (pass *Pass) RepairFragments(ctx context.Context, fragments []blockstore.In
 		unfinished = append(unfinished, Unfinished{
 			Group: placement.GetGroup(t.Hash), IsDeferred: isDeferred[t], IsPending: pass.isPending(t),
 			IsDegraded: pass.presumeSpread(t) < fragment.Count && !t.hasAllCopies(),
+			IsSettled:  pass.isSettled(t),
 		})
 	}
 	return unfinished, nil
@@ -95,10 +98,29 @@ func (pass *Pass) isFinished(t *task) bool {
 func (pass *Pass) isPending(t *task) bool {
 	return t.isStripeComplete() || !slices.ContainsFunc(t.stripe[:], pass.isSelf) ||
 		t.computeSpread(isStored) < placement.MinSafeSpread && !t.hasAllCopies() ||
-		!areAllOwners(t.fragmentOwners, func(target owner) bool {
-			return target.Node == nil || target.isStored || target.isOmitted ||
-				pass.lacksSpace(target, maxFragmentBytes)
-		})
+		pass.hasFillableOwner(t)
+}
+
+// hasFillableOwner reports whether an owner lacks its fragment of t, and may have space for it.
+func (pass *Pass) hasFillableOwner(t *task) bool {
+	return !areAllOwners(t.fragmentOwners, func(target owner) bool {
+		return target.Node == nil || target.isStored || target.isOmitted || pass.lacksSpace(target, maxFragmentBytes)
+	})
+}
+
+// isSettled checks the failure domains of the actual holders, because the placement vouches only for the owners.
+func (pass *Pass) isSettled(t *task) bool {
+	if t.isStripeComplete() || !t.stripe.IsDomainSafe() || pass.hasFillableOwner(t) {
+		return false
+	}
+	var holders []*placement.Node
+	matched, _ := t.matchHolders(isStored)
+	for _, id := range matched {
+		if id != 0 {
+			holders = append(holders, pass.clusterMap.GetStorageNode(id))
+		}
+	}
+	return t.hasAllCopies() || placement.IsAsSafeAsCopies(holders)
 }
 
 // presumeSpread presumes that an unreachable owner has its fragment, until the map replaces it or defers that.

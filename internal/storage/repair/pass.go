@@ -63,6 +63,8 @@ type pass struct {
 	stripes    *coding.Pass
 	// isSpreading is the result of shouldSpreadCopies.
 	isSpreading bool
+	// isSettled is set after a run whose pending work only waits for space.
+	isSettled bool
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -86,6 +88,8 @@ type groupResult struct {
 	degradedCount int
 	// pendingCount omits the blocks that only wait for space on an owner.
 	pendingCount int
+	// settledCount is the part of pendingCount that is safe, and waits for space where only an older map finds it.
+	settledCount int
 }
 
 func newPass(repairer *Repairer, clusterMap *placement.Map) *pass {
@@ -100,7 +104,7 @@ func newPass(repairer *Repairer, clusterMap *placement.Map) *pass {
 func (pass *pass) run(ctx context.Context, groups map[placement.Group]round) (isClean bool) {
 	ctx, cancel := pass.cancelOnMap(ctx, pass.isOutdatedBy)
 	defer cancel()
-	isClean = true
+	isClean, pass.isSettled = true, true
 	for current := oneCopyRound; current <= rebalancingRound; current++ {
 		pass.results = make(map[placement.Group]*groupResult)
 		for group, next := range groups {
@@ -114,6 +118,7 @@ func (pass *pass) run(ctx context.Context, groups map[placement.Group]round) (is
 			if ctx.Err() == nil {
 				pass.options.Logger.Warn("repair pass failed", "error", err)
 			}
+			pass.isSettled = false
 			return false
 		}
 	}
@@ -152,6 +157,7 @@ func (pass *pass) advanceGroups(groups map[placement.Group]round) (isClean bool)
 		default:
 			groups[group] = oneCopyRound
 			isClean = isClean && result.pendingCount == 0
+			pass.isSettled = pass.isSettled && result.pendingCount == result.settledCount
 		}
 	}
 	return isClean

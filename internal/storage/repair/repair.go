@@ -99,6 +99,9 @@ type Status struct {
 	// CleanVersion is the latest map under which a pass left no work, except for
 	// handoffs to full owners, or 0.
 	CleanVersion ids.MapVersion
+	// SettledVersion is the latest map under which a pass was unclean only because fragments outside their stripe
+	// wait for a full owner, or 0.
+	SettledVersion ids.MapVersion
 	// DegradedCount is the number of the node's blocks known to have too few good copies in distinct domains.
 	DegradedCount int64
 	AuditStatus
@@ -126,10 +129,11 @@ type Repairer struct {
 	// minSpreadGroupBytes is the mean group size from which a pass calls spreadCopies.
 	minSpreadGroupBytes int64
 
-	lastAudit     watch.Value[Audit]
-	auditStatus   watch.Value[AuditStatus]
-	cleanVersion  atomic.Uint64
-	degradedCount atomic.Int64
+	lastAudit      watch.Value[Audit]
+	auditStatus    watch.Value[AuditStatus]
+	cleanVersion   atomic.Uint64
+	settledVersion atomic.Uint64
+	degradedCount  atomic.Int64
 
 	// fetches merges the fetches of a block that several holders offer concurrently.
 	fetches singleflight.Group
@@ -169,9 +173,10 @@ func New(options Options) *Repairer {
 // GetStatus returns the current status.
 func (repairer *Repairer) GetStatus() Status {
 	return Status{
-		CleanVersion:  ids.MapVersion(repairer.cleanVersion.Load()),
-		DegradedCount: repairer.degradedCount.Load(),
-		AuditStatus:   repairer.auditStatus.Load(),
+		CleanVersion:   ids.MapVersion(repairer.cleanVersion.Load()),
+		SettledVersion: ids.MapVersion(repairer.settledVersion.Load()),
+		DegradedCount:  repairer.degradedCount.Load(),
+		AuditStatus:    repairer.auditStatus.Load(),
 	}
 }
 
@@ -251,8 +256,11 @@ func (repairer *Repairer) runPass(ctx context.Context, clusterMap *placement.Map
 		return false
 	}
 	groups := repairer.takeDirty()
-	if newPass(repairer, clusterMap).run(ctx, groups) {
+	pass := newPass(repairer, clusterMap)
+	if pass.run(ctx, groups) {
 		repairer.cleanVersion.Store(uint64(clusterMap.Version()))
+	} else if pass.isSettled {
+		repairer.settledVersion.Store(uint64(clusterMap.Version()))
 	}
 	repairer.resumeDirty(groups)
 	return len(groups) == 0

@@ -24,6 +24,9 @@ func (pass *pass) repairFragments(ctx context.Context, page []*task, current rou
 	defer pass.mu.Unlock()
 	for _, left := range unfinished {
 		pass.results[left.Group].addUnfinished(left.IsDeferred, left.IsDegraded, left.IsPending)
+		if left.IsPending && left.IsSettled {
+			pass.results[left.Group].settledCount++
+		}
 	}
 	return nil
 }

@@ -142,13 +142,17 @@ func (p *List) checkDataDirectories(current nodehealth.Snapshot) {
 }
 
 func (p *List) checkRepair(current nodehealth.Snapshot) {
-	var repairing, faults, full []string
+	var repairing, waiting, faults, full []string
 	var degradedCount, requestedCount, unavailableCount uint64
 	for _, storage := range current.Storage {
 		if !storage.Node.IsExpected() || !storage.IsUp {
 			continue
 		}
-		if storage.Report.GetCleanVersion() < current.ClusterMap.RepairVersion {
+		switch {
+		case storage.Report.GetCleanVersion() >= current.ClusterMap.RepairVersion:
+		case storage.Report.GetSettledVersion() >= current.ClusterMap.RepairVersion:
+			waiting = append(waiting, storage.Node.Name)
+		default:
 			repairing = append(repairing, storage.Node.Name)
 		}
 		if fault := storage.Report.GetProblem(); fault != "" {
@@ -171,6 +175,8 @@ func (p *List) checkRepair(current nodehealth.Snapshot) {
 	}
 	ReportNames(p.AddError, "storage nodes report a fault", faults, "read their logs, and check their disks")
 	ReportNames(p.AddError, "repair is in progress on storage nodes", repairing, "wait")
+	ReportNames(p.AddWarning, "storage nodes keep fragments for full nodes, so drains wait", waiting,
+		"delete files or add storage nodes")
 	reportCount := func(format string, count uint64) {
 		if count > 0 {
 			p.AddError(fmt.Sprintf(format, count), "wait for repair; if the count stays, run 'vulcan fsck'")

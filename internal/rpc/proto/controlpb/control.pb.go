@@ -821,6 +821,9 @@ type StorageReport struct {
 	// The blocks of the first spread_write_count of them have since been seen in three domains. Absent in release 0.6.
 	FallbackWriteCount uint64 `protobuf:"varint,25,opt,name=fallback_write_count,json=fallbackWriteCount,proto3" json:"fallback_write_count,omitempty"`
 	SpreadWriteCount   uint64 `protobuf:"varint,26,opt,name=spread_write_count,json=spreadWriteCount,proto3" json:"spread_write_count,omitempty"`
+	// Like clean_version, for a pass that left only fragments of safe blocks that wait for a full owner. Readers still
+	// need an older layout for those. Absent in release 0.6.0.
+	SettledVersion uint64 `protobuf:"varint,27,opt,name=settled_version,json=settledVersion,proto3" json:"settled_version,omitempty"`
 	// Absent until the node has counted, and while the map has no coding.
 	Coding        *CodingReport `protobuf:"bytes,40,opt,name=coding,proto3" json:"coding,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1042,6 +1045,13 @@ func (x *StorageReport) GetFallbackWriteCount() uint64 {
 func (x *StorageReport) GetSpreadWriteCount() uint64 {
 	if x != nil {
 		return x.SpreadWriteCount
+	}
+	return 0
+}
+
+func (x *StorageReport) GetSettledVersion() uint64 {
+	if x != nil {
+		return x.SettledVersion
 	}
 	return 0
 }
@@ -2233,7 +2243,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0eis_disk_change\x18\x14 \x01(\bR\fisDiskChange\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xbf\t\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xe8\t\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -2267,7 +2277,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0fdisk_read_bytes\x18\x17 \x01(\x04R\rdiskReadBytes\x12,\n" +
 	"\x12disk_written_bytes\x18\x18 \x01(\x04R\x10diskWrittenBytes\x120\n" +
 	"\x14fallback_write_count\x18\x19 \x01(\x04R\x12fallbackWriteCount\x12,\n" +
-	"\x12spread_write_count\x18\x1a \x01(\x04R\x10spreadWriteCount\x124\n" +
+	"\x12spread_write_count\x18\x1a \x01(\x04R\x10spreadWriteCount\x12'\n" +
+	"\x0fsettled_version\x18\x1b \x01(\x04R\x0esettledVersion\x124\n" +
 	"\x06coding\x18( \x01(\v2\x1c.vulcan.control.CodingReportR\x06coding\"\x97\x02\n" +
 	"\fCodingReport\x12%\n" +
 	"\x0efragment_count\x18\x01 \x01(\x04R\rfragmentCount\x12%\n" +

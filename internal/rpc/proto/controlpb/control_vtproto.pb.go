@@ -265,6 +265,7 @@ func (m *StorageReport) CloneVT() *StorageReport {
 	r.DiskWrittenBytes = m.DiskWrittenBytes
 	r.FallbackWriteCount = m.FallbackWriteCount
 	r.SpreadWriteCount = m.SpreadWriteCount
+	r.SettledVersion = m.SettledVersion
 	r.Coding = m.Coding.CloneVT()
 	if rhs := m.Transfers; rhs != nil {
 		tmpContainer := make([]*TransferReport, len(rhs))
@@ -1029,6 +1030,9 @@ func (this *StorageReport) EqualVT(that *StorageReport) bool {
 		return false
 	}
 	if this.SpreadWriteCount != that.SpreadWriteCount {
+		return false
+	}
+	if this.SettledVersion != that.SettledVersion {
 		return false
 	}
 	if !this.Coding.EqualVT(that.Coding) {
@@ -2258,6 +2262,13 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.SettledVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.SpreadWriteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpreadWriteCount))
@@ -3767,6 +3778,9 @@ func (m *StorageReport) SizeVT() (n int) {
 	}
 	if m.SpreadWriteCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpreadWriteCount))
+	}
+	if m.SettledVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledVersion))
 	}
 	if m.Coding != nil {
 		l = m.Coding.SizeVT()
@@ -6388,6 +6402,25 @@ func (m *StorageReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SpreadWriteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledVersion", wireType)
+			}
+			m.SettledVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

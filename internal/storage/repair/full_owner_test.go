@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // The fragment was rebuilt outside the stripe while its owner was out, and the owner has returned full.
@@ -28,9 +27,18 @@ func TestFragmentThatWaitsForAFullOwnerEndsTheRepair(t *testing.T) {
 	stripe[0].deleteAll()
 	stripe[0].usedPercent.Store(100)
 
+	stripe[0].isKilled.Store(true)
+	holder.runOnePass()
+	require.Zero(t, holder.GetStatus().SettledVersion, "the owner may have space")
+
+	stripe[0].isKilled.Store(false)
 	holder.runOnePass()
 	cluster.requireRecords(0, fragment.Count)
 	require.Zero(t, holder.GetStatus().DegradedCount)
-	knownbug.ExpectFailure(t, "full-fragment-owner", holder.GetStatus().CleanVersion == 0,
-		"the node reports a repair in progress")
+	require.Zero(t, holder.GetStatus().CleanVersion, "readers need the older layout")
+	require.EqualValues(t, cluster.record.Version, holder.GetStatus().SettledVersion)
+
+	stripe[0].usedPercent.Store(0)
+	holder.runOnePass()
+	require.EqualValues(t, cluster.record.Version, holder.GetStatus().CleanVersion)
 }
