@@ -18,4 +18,5 @@
   clean, so `editedRanges` was not reset. The next write then marked that byte as outdated too, and the writeback of a store to it was ignored.
 - **Wrong guesses.** A timeout of the repair, an early reply to a writeback, and a page that two siblings cache at once. Reading did not find it.
 - **Fix.** Each edit resets the ranges.
-- **Test.** `TestWriteThatChangedNothingIsNoPartOfTheNextEdit`.
+- **Test.** `TestWriteThatChangedNothingIsNoPartOfTheNextEdit`. Then 2,500 runs, 40 at a time, lost nothing. Four of them got the `EIO` of
+  [sibling-write-delay](sibling-write-delay.md), all within one second, as four of 160 earlier runs had. A stall of the whole machine or mount is likely, and was not examined.
