@@ -146,12 +146,13 @@ func (f *File) detectMapping(ctx context.Context, views []*View) bool {
 	if evaluate(f, func() bool { return slices.ContainsFunc(views, (*View).isMappedLocked) }) {
 		return true
 	}
+	var search procfs.MappingSearch // One process may have opened all views.
 	return slices.ContainsFunc(views, func(v *View) bool {
 		f.mu.Lock()
 		w, users := v.mapping.copy, v.listPossibleMappersLocked()
 		cached := v.pages.ListCached(toPages(0, appendOffset))
 		f.mu.Unlock()
-		isMapped, isKnown := f.findWritableMapping(users...)
+		isMapped, isKnown := f.continueMappingSearch(&search, users)
 		if !isMapped && !isKnown && len(cached) > 0 {
 			isMapped = f.table.cache.HasMappedPage(ctx, v.ID)
 		}
@@ -162,11 +163,15 @@ func (f *File) detectMapping(ctx context.Context, views []*View) bool {
 	})
 }
 
-// findWritableMapping is procfs.FindMappingOfWritableOpen for f.
+// findWritableMapping is procfs.MappingSearch.FindMappingOfWritableOpen for f.
 func (f *File) findWritableMapping(threads ...procfs.ThreadID) (isMapped, isKnown bool) {
+	return f.continueMappingSearch(new(procfs.MappingSearch), threads)
+}
+
+func (f *File) continueMappingSearch(search *procfs.MappingSearch, threads []procfs.ThreadID) (isMapped, isKnown bool) {
 	device, err := f.table.cache.GetDevice()
 	if err != nil {
 		return false, false
 	}
-	return procfs.FindMappingOfWritableOpen(device, uint64(f.number), threads...)
+	return search.FindMappingOfWritableOpen(device, uint64(f.number), threads...)
 }
