@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func TestSnapshotMountObeysTheCapOnBytes(t *testing.T) {
@@ -31,13 +28,25 @@ func TestSnapshotMountHidesTheTopOfAPrivateSnapshot(t *testing.T) {
 	f.RequireCommand("snapshot", "create", "/run", "own")
 	prefix := f.mountSnapshots(t) + `run_python() { python3 -c "import os; path = '$series/own'; print($1)"; }; `
 	listNames, readACL := `run_python 'os.listxattr(path)'`, `run_python 'os.getxattr(path, "system.posix_acl_access")'`
+	const readCachedOwner = `stat --cached=always -c %u $series/own`
+	f.outsider.requireFailure(t, prefix+readCachedOwner, "Permission denied")
 	f.outsider.requireFailure(t, prefix+listNames, "Permission denied")
 	f.outsider.requireFailure(t, prefix+readACL, "Permission denied")
 	require.Contains(t, f.member.requireSuccess(t, prefix+listNames), "user.sample")
 	f.member.requireSuccess(t, prefix+readACL)
 
-	owner := f.outsider.requireSuccess(t, prefix+`stat --cached=always -c %u $series/own || true`)
-	knownbug.ExpectFailure(t, "tenants-16", strings.TrimSpace(owner) == "2001", "a cached stat reveals the owner")
+	for _, script := range []string{readCachedOwner, `run_python 'os.open(path, os.O_PATH)'`} {
+		f.member.requireSuccess(t, prefix+script)
+		// The working directory keeps the name in the kernel.
+		f.root.requireSuccess(t, prefix+`cd $series/own; export series; export -f run_python
+			read -r script <<'END'
+`+script+`
+END
+			output=$(setpriv --reuid 2002 --regid 101 --clear-groups bash -c "$script" 2>&1) && exit 1
+			grep "Cannot allocate memory" <<< "$output"
+			test "$(readlink /proc/self/cwd)" = $series/own`)
+	}
+	require.Equal(t, "2001\n", f.member.requireSuccess(t, prefix+readCachedOwner))
 }
 
 func TestConsecutiveRestoresStayWithinTheQuota(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/snapshottree"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	livemount "github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
@@ -161,7 +162,8 @@ func (d *seriesDirectory) Readdir(ctx context.Context) (fs.DirStream, syscall.Er
 	return fs.NewListDirStream(entries), errno
 }
 
-// Lookup refuses nobody, because the kernel would then drop the name, and break getcwd for its other users.
+// Lookup leaves the refusal to the caller's next request if one must follow, because EACCES would make the kernel
+// drop the name, and break getcwd for its other users.
 func (d *seriesDirectory) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	series, err := d.system.store.ReadSeries(context.WithoutCancel(ctx), d.directory)
 	if err != nil {
@@ -174,8 +176,22 @@ func (d *seriesDirectory) Lookup(ctx context.Context, name string, out *fuse.Ent
 	// A name can be reused after its deletion.
 	uniqueName := strconv.AppendInt([]byte(name+"/"), record.TimeNs, 10)
 	child := &snapshotRoot{storedInode{system: d.system, entry: record.Root}, d, record}
+	if mayUseCachedAttributes(ctx) {
+		if errno := child.checkAccess(ctx); errno != 0 && d.GetChild(name) != nil {
+			return nil, syscall.ENOMEM // The kernel keeps the name only after this error and EINTR.
+		} else if errno != 0 {
+			return nil, errno
+		}
+	}
 	child.fillAttributes(&out.Attr)
 	return d.NewInode(ctx, child, deriveIdentity(d.StableAttr(), uniqueName, syscall.S_IFDIR)), 0
+}
+
+// mayUseCachedAttributes reports whether the caller of a LOOKUP could read its reply without a further request, as
+// statx with AT_STATX_DONT_SYNC and the holder of an O_PATH descriptor can. It is true if the call is unknown.
+func mayUseCachedAttributes(ctx context.Context) bool {
+	caller, _ := fuse.FromContext(ctx)
+	return caller.Uid != 0 && !systemcall.Wait(int(caller.Pid)).NeedsRequestToSucceed()
 }
 
 // snapshotRoot has attributes that are never cached, so the kernel requests them for each permission check.
