@@ -68,7 +68,10 @@ A new leader also kept a tentative mtime while inherited long leases lasted, alt
 ## What remains
 
 A reader key lasts as long as a long lease, but a new leader delays the appends to a recent file for only one short duration.
-So after a failover in a large cluster, a reader can go untold for up to 6 s.
+So after a failover in a large cluster, a reader can go untold for up to 6 s. A tester's lead asked whether that gives a stale answer.
+By reading, it affects only the calls of [copy-without-lease](bugs/copy-without-lease.md): a reader key decides just when a mount polls and reports reads,
+and `read` and `fstat` need a state lease or a call. `resolveModifyTime` drops a tentative mtime until the inherited long leases have expired.
+To close it, every append after such a failover would have to wait for their expiry.
 
 A mount that is paused or cut off cannot be told, and an appender must not wait for it forever. A mount also requests no
 reader lease from an overloaded shard, whose followers then serve the reads. Both cases fall back to polling.
