@@ -5,6 +5,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/limits"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
 
@@ -69,6 +70,9 @@ func (c *Client) CloseDiskCache() error {
 	}
 	return c.diskCache.Close()
 }
+
+// GetThrottle returns the enforcer of the caps in this process.
+func (c *Client) GetThrottle() *limits.Throttle { return c.throttle }
 
 // HasByteCap reports whether the reads and writes of the user of ctx may wait for longer than those of others.
 func (c *Client) HasByteCap(ctx context.Context) bool { return c.throttle.HasByteCap(ctx) }

@@ -150,27 +150,3 @@ func checkSealDoesNotWaitForAKilledMount(f fixture) {
 	}
 	knownbug.ExpectFailure(f.t, "seal-after-kill", err != nil, "a seal waits for the session of a killed mount")
 }
-
-func TestCapOnCallsDelaysNoOtherUserOfADirectory(t *testing.T) {
-	cluster := startCappedBacklog(t, `mkdir ../0/a/$$ && rmdir ../0/a/$$`)
-	require.NoError(t, os.Mkdir(cluster.Mounts[0]+"/own", 0o755), "in another directory")
-	created, isBlocked := make(chan error, 1), false
-	// A call can take the directory's lock ahead of the waiters.
-	for deadline := time.Now().Add(time.Minute); !isBlocked && time.Now().Before(deadline); {
-		go func() {
-			_, err := os.MkdirTemp(cluster.Mounts[0]+"/0/a", "own")
-			created <- err
-		}()
-		select {
-		case err := <-created:
-			require.NoError(t, err)
-		case <-time.After(blockedDuration):
-			isBlocked = true
-		}
-	}
-	cluster.RequireCommand("limit", "remove", "--user", "2001")
-	if isBlocked {
-		require.NoError(t, <-created)
-	}
-	knownbug.ExpectFailure(t, "capped-directory", isBlocked, "a mkdir of root waits for the cap of another user")
-}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,6 +48,8 @@ type Throttle struct {
 	waitSeconds *prometheus.CounterVec
 	// reportDue has an element if a bucket has no share yet.
 	reportDue chan struct{}
+	// suspensionCount is the number of SuspendCallWaits in effect.
+	suspensionCount atomic.Int32
 
 	mu      sync.Mutex
 	buckets map[subject]*[resourceCount]bucket
@@ -89,6 +92,12 @@ func WithCredit(ctx context.Context) context.Context {
 	return context.WithValue(ctx, creditKey{}, true)
 }
 
+// SuspendCallWaits gives credit to all calls, including those that are waiting, until resume is called.
+func (t *Throttle) SuspendCallWaits() (resume func()) {
+	t.suspensionCount.Add(1)
+	return func() { t.suspensionCount.Add(-1) }
+}
+
 // WaitForCallDebt returns once the caps would let a call of the user of ctx begin. It charges nothing.
 func (t *Throttle) WaitForCallDebt(ctx context.Context) error {
 	return t.waitForCaps(ctx, t.options.GetLimits(), resourceCalls, 0)
@@ -97,7 +106,7 @@ func (t *Throttle) WaitForCallDebt(ctx context.Context) error {
 // WaitForCall charges a call to a shard, and waits until the caps allow it. It fails only if ctx ends first.
 func (t *Throttle) WaitForCall(ctx context.Context, request rpc.Message) error {
 	limits := t.options.GetLimits()
-	if len(limits) == 0 {
+	if len(limits) == 0 || t.useAdmission(ctx, limits) {
 		return nil
 	}
 	mutation, _ := request.(*namespacepb.MutateRequest)
@@ -128,6 +137,12 @@ func (t *Throttle) WaitForBytes(ctx context.Context, byteCount int, isRead bool)
 
 // HasCallCap reports whether the calls of the user of ctx may wait for longer than those of others.
 func (t *Throttle) HasCallCap(ctx context.Context) bool { return t.hasUserCap(ctx, resourceCalls) }
+
+// HasCallCapOfUID is HasCallCap for a uid.
+func (t *Throttle) HasCallCapOfUID(uid uint32) bool {
+	limits := t.options.GetLimits()
+	return len(limits) > 0 && resourceCalls.getCap(findLimit(limits, subject{uid: uid})) > 0
+}
 
 // HasByteCap is HasCallCap for reads and writes.
 func (t *Throttle) HasByteCap(ctx context.Context) bool { return t.hasUserCap(ctx, resourceBytes) }
@@ -208,7 +223,8 @@ func (t *Throttle) waitForTokens(ctx context.Context, s subject, r resource, amo
 	defer b.turn.Release(1)
 	for {
 		t.mu.Lock()
-		if _, debtTime = t.updateBucketLocked(s, r); debtTime == 0 {
+		_, debtTime = t.updateBucketLocked(s, r)
+		if debtTime == 0 || r == resourceCalls && t.suspensionCount.Load() > 0 {
 			b.chargeAmount(amount)
 			t.mu.Unlock()
 			return nil

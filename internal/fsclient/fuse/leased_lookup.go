@@ -27,7 +27,8 @@ func (d *dispatcher) serveLeasedLookup(request requestloop.Request) bool {
 // tryLeasedLookup is serveLeasedLookup that may inspect the caller, and so block, if canInspect is set.
 func (d *dispatcher) tryLeasedLookup(request requestloop.Request, canInspect bool) bool {
 	header, fs := requestloop.GetInput[fuse.InHeader](request), d.fs
-	if header.Opcode != opcodeLookup || !fs.isOrdinaryRequest(header) {
+	if header.Opcode != opcodeLookup || !fs.isOrdinaryRequest(header) ||
+		fs.client.GetThrottle().HasCallCapOfUID(header.Uid) { // admitNameChange may have to wait.
 		return false
 	}
 	// Only the request's buffer has the name, so nothing below may keep it.

@@ -23,6 +23,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	at := dentryKey{parent, name}
 	status := cmp.Or(fs.toStatus(err), fs.getDeferredError(header))
 	if status.Ok() {
+		status = fs.admitNameChange(ctx, header, at)
+	}
+	if status.Ok() {
 		status = fs.lookUpName(ctx, header, at, out)
 	}
 	if !status.Ok() && fs.hasSealedNodes.Load() {

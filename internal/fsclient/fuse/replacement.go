@@ -93,7 +93,9 @@ func (fs *fileSystem) pauseReading() (unservedRequests [][]byte, err error) {
 	}
 	for range maxPauseAttempts {
 		ctx, cancel := context.WithTimeout(context.Background(), pauseTimeout)
+		resumeCallWaits := fs.client.GetThrottle().SuspendCallWaits() // A request may be waiting for a cap.
 		unservedRequests, err = fs.requests.Pause(ctx, options)
+		resumeCallWaits()
 		if cancel(); err == nil {
 			return unservedRequests, nil
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/limits"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
@@ -78,6 +79,8 @@ type threadState struct {
 	examinedInode ids.Inode
 	// hasExaminedLink is set if a symbolic link, which a stat may merely have followed, has replaced examinedInode.
 	hasExaminedLink bool
+	// admission is the last result of admitNameChange, or nil.
+	admission *limits.Admission
 	// commandLine is nil before the thread's first removal.
 	commandLine *commandLine
 	// caller caches the supplementary groups that were read at callerTime. A thread can change

@@ -190,6 +190,11 @@ func (c Call) MayEndAtDirectory(name string) bool {
 		slices.ContainsFunc(c.ReadWalks(), func(walk Walk) bool { return len(walk.ListPrefixesBeforeDot(name)) > 0 })
 }
 
+// LocksDirectoryAfter reports whether the call locks a directory, but only after it has looked up name.
+func (c Call) LocksDirectoryAfter(name string) bool {
+	return c.getWalkEnd() == changesEntry && !c.MayLockParentOf(name)
+}
+
 // MayLockParentOf reports whether the call may hold the lock of a directory while it looks up name there.
 func (c Call) MayLockParentOf(name string) bool {
 	return c == Call{} || c.getWalkEnd() == changesEntry && c.hasLastComponent(name)
