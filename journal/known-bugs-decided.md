@@ -87,7 +87,7 @@ A caveat in the manual does not by itself close an entry: a wrong answer or a lo
 | K96 | Any client key deletes any snapshot | Fixed | For scheduled ones: `TestClientCredentialsCannotRemoveScheduledSnapshot`. Client machines are trusted with the rest |
 | K97, K99, K104 | Limits of scopes, certificates and caps | No promise | The trust model in [security](../docs/administrator/security.md) and [limits](../docs/administrator/limits.md) |
 | K98 | A scoped call is checked against the previous project | Open | [security](../docs/administrator/security.md) |
-| K100 | A restore undoes the last revocation | Open | Only if the leader's write takes over 2 s or its disk is lost: [upgrades-3](bugs/upgrades-3-restore-undoes-last-revocation.md) |
+| K100 | A restore undoes the last revocation | Fixed | Two servers store it before the reply: [upgrades-3](bugs/upgrades-3-restore-undoes-last-revocation.md) |
 | K101 to K103 | Limits of the audit log, `erase` and access to old versions | No promise | Outside what [audit](../docs/administrator/audit.md), [erasure](../docs/administrator/erasure.md) and [history](../docs/user/history.md) promise |
 | K105 | `test -w` succeeds on a read-only mount | Open | [access-through-writable-bind](bugs/access-through-writable-bind.md) |
 | K106 | A truncation blocks beside a killed mapper | Partly fixed | It now ends with `EIO`: [truncation-beside-killed-mapper](bugs/truncation-beside-killed-mapper.md) |

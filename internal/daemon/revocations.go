@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
 
 // A backup lacks the revocations that followed it. So every server keeps them in a file
@@ -29,23 +30,26 @@ func (p *process) persistRevocations(ctx context.Context) error {
 	if lines := strings.Split(strings.TrimSuffix(string(contents), "\n"), "\n"); lines[0] == authority {
 		p.endpoint.AddRevokedNames(lines[1:])
 	}
-	savedCount := p.endpoint.RevokedNameCount.Load()
-	var attemptedCount watch.Value[int]
-	attemptedCount.Store(savedCount)
-	p.endpoint.WaitForRevocationSave = func(ctx context.Context) {
+	var savedCount watch.Value[int]
+	savedCount.Store(p.endpoint.RevokedNameCount.Load())
+	nodepb.SaveRevocations.Handle(p.endpoint.Server, func(
+		ctx context.Context, request *nodepb.SaveRevocationsRequest,
+	) (*nodepb.SaveRevocationsResponse, error) {
+		p.endpoint.AddRevokedNames(request.Names)
 		nameCount := p.endpoint.RevokedNameCount.Load()
-		_, _ = attemptedCount.WaitUntil(ctx, func(count int) bool { return count >= nameCount })
-	}
+		_, err := savedCount.WaitUntil(ctx, func(count int) bool { return count >= nameCount })
+		return &nodepb.SaveRevocationsResponse{}, err
+	})
 	go func() {
-		hasUnsavedNames := func(count int) bool { return count > savedCount }
+		hasUnsavedNames := func(count int) bool { return count > savedCount.Load() }
 		for ctx.Err() == nil {
 			if _, err := p.endpoint.RevokedNameCount.WaitUntil(ctx, hasUnsavedNames); err != nil {
 				return
 			}
 			names := p.endpoint.ListRevokedNames()
 			err := durablefile.Write(path, []byte(authority+"\n"+strings.Join(names, "\n")+"\n"), 0o600)
-			if attemptedCount.Store(len(names)); err == nil {
-				savedCount = len(names)
+			if err == nil {
+				savedCount.Store(len(names))
 			} else {
 				p.logger.Warn("cannot save the revoked names", "error", err)
 				ctxtime.Sleep(ctx, revocationRetryInterval)

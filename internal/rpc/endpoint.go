@@ -11,7 +11,6 @@
 package rpc
 
 import (
-	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
@@ -50,9 +49,6 @@ type Endpoint struct {
 	StoredIncarnation StoredIncarnation
 	// RevokedNameCount holds the length of ListRevokedNames.
 	RevokedNameCount watch.Value[int]
-	// WaitForRevocationSave returns once the process has tried to store its revoked names, or when ctx
-	// ends. It is nil if the process does not store them.
-	WaitForRevocationSave func(ctx context.Context)
 
 	tlsConfig *tls.Config
 	// clusterTag is a hash of the id given to BindCluster, or 0 before that.

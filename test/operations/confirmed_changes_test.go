@@ -43,3 +43,26 @@ func TestMetadataNodeThatIsRemovedBeforeItsFirstReplicaStaysRemoved(t *testing.T
 	f.startNodes(added)
 	f.waitUntil("its heartbeat is refused after a restart", isRefused)
 }
+
+func TestRevocationSurvivesTheLossOfTheControlLeader(t *testing.T) {
+	f := startSmallFixture(t)
+	configPath := f.joinClient("stolen")
+	backupPath, _ := f.createBackup()
+	storageNodes := f.ListNodes(localcluster.RoleStorage)
+	require.NoError(t, f.KillNodes(storageNodes))
+	result := f.RunCommand("certificate", "revoke", "stolen", "--yes")
+	require.Equal(t, 1, result.ExitCode, "%+v", result)
+	require.Contains(t, result.Stderr, "is revoked, but only 1 of 2 required servers have stored that")
+	require.Contains(t, f.RunCommand("ls", "/", "--config", configPath).Stderr, "is revoked")
+
+	f.startNodes(storageNodes[:1])
+	f.waitUntil("the revocation succeeds", func() bool {
+		return f.RunCommand("certificate", "revoke", "stolen", "--yes").ExitCode == 0
+	})
+	require.NoError(t, f.KillNodes(f.Nodes))
+	require.NoError(t, os.Remove(f.getRevocationsPath("meta0")))
+	f.restoreBackup(backupPath)
+	f.waitUntil("the client is refused", func() bool {
+		return strings.Contains(f.RunCommand("ls", "/", "--config", configPath).Stderr, "is revoked")
+	})
+}

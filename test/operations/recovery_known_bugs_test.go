@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"os"
 	"slices"
 	"testing"
 
@@ -27,22 +26,4 @@ func TestSaveIsRefusedByLostMetadataWithALostStorageNode(t *testing.T) {
 	result := f.RunCommand("put", "--command", "printf saved", "/data/new")
 	knownbug.ExpectFailure(t, "runbooks-4", result.ExitCode == 0, "a client saves into the replaced tree")
 	require.Equal(t, "/data/0\n/data/new\n", f.RequireCommand("ls", "/data"))
-}
-
-func TestRevocationSurvivesTheLossOfTheControlLeader(t *testing.T) {
-	f := startSmallFixture(t)
-	configPath := f.joinClient("stolen")
-	backupPath, _ := f.createBackup()
-	// The storage nodes stop before a heartbeat's reply can tell them the revocation.
-	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
-	f.RequireCommand("certificate", "revoke", "stolen", "--yes")
-	require.NoError(t, f.KillNodes(f.Nodes))
-	require.NoError(t, os.Remove(f.getRevocationsPath("meta0")))
-	f.restoreBackup(backupPath)
-	f.requireHealthy()
-	result := f.RunCommand("ls", "/", "--config", configPath)
-	if result.ExitCode != 0 {
-		require.Contains(t, result.Stderr, "is revoked")
-	}
-	knownbug.ExpectFailure(t, "upgrades-3", result.ExitCode == 0, "the revoked client lists the restored tree")
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 	"unicode"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -16,9 +15,6 @@ import (
 
 // The revocation of a misspelled name would leave the intended certificate valid. So
 // the control group records each name that joins, renews or opens a session.
-
-// revocationSaveTimeout keeps a hung disk from failing a revocation that is in force.
-const revocationSaveTimeout = 2 * time.Second
 
 func (l *leader) revokeName(
 	ctx context.Context, request *controlpb.RevokeNameRequest,
@@ -42,18 +38,10 @@ func (l *leader) revokeName(
 	if request.IsDryRun {
 		return &controlpb.RevokeNameResponse{}, nil
 	}
-	names := []string{request.Name}
-	if err := l.revokeNames(ctx, names); err != nil {
+	if err := l.revokeNames(ctx, []string{request.Name}); err != nil {
 		return nil, err
 	}
-	// A restore discards the log, so only the servers' own files keep the revocation.
-	if endpoint := l.shards.client.Endpoint(); endpoint.WaitForRevocationSave != nil {
-		ctx, cancel := context.WithTimeout(ctx, revocationSaveTimeout)
-		defer cancel()
-		endpoint.AddRevokedNames(names)
-		endpoint.WaitForRevocationSave(ctx)
-	}
-	return &controlpb.RevokeNameResponse{}, ctx.Err()
+	return &controlpb.RevokeNameResponse{}, l.saveRevocation(ctx, request.Name)
 }
 
 func (l *leader) revokeNames(ctx context.Context, names []string) error {

@@ -19,4 +19,7 @@ var (
 		7, "node.GetMetaSettings", pki.RoleMeta)
 	// ReadClock is answered by every metadata and storage node.
 	ReadClock = rpc.NewMethod[ReadClockRequest, ClockReading](8, "node.ReadClock", pki.RoleMeta)
+	// SaveRevocations returns once a metadata or storage node has stored the names. Release 0.6.0 lacks it.
+	SaveRevocations = rpc.NewMethod[SaveRevocationsRequest, SaveRevocationsResponse](
+		9, "node.SaveRevocations", pki.RoleMeta)
 )

@@ -587,6 +587,86 @@ func (x *ClockReading) GetClusterTimeNanoseconds() int64 {
 	return 0
 }
 
+type SaveRevocationsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveRevocationsRequest) Reset() {
+	*x = SaveRevocationsRequest{}
+	mi := &file_nodepb_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveRevocationsRequest) ProtoMessage() {}
+
+func (x *SaveRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*SaveRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SaveRevocationsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type SaveRevocationsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveRevocationsResponse) Reset() {
+	*x = SaveRevocationsResponse{}
+	mi := &file_nodepb_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveRevocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveRevocationsResponse) ProtoMessage() {}
+
+func (x *SaveRevocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveRevocationsResponse.ProtoReflect.Descriptor instead.
+func (*SaveRevocationsResponse) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{12}
+}
+
 var File_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_nodepb_node_proto_rawDesc = "" +
@@ -623,7 +703,10 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x10ReadClockRequest\"|\n" +
 	"\fClockReading\x122\n" +
 	"\x15wall_time_nanoseconds\x18\x01 \x01(\x10R\x13wallTimeNanoseconds\x128\n" +
-	"\x18cluster_time_nanoseconds\x18\x02 \x01(\x10R\x16clusterTimeNanosecondsB7Z5github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepbb\x06proto3"
+	"\x18cluster_time_nanoseconds\x18\x02 \x01(\x10R\x16clusterTimeNanoseconds\".\n" +
+	"\x16SaveRevocationsRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x19\n" +
+	"\x17SaveRevocationsResponseB7Z5github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepbb\x06proto3"
 
 var (
 	file_nodepb_node_proto_rawDescOnce sync.Once
@@ -637,7 +720,7 @@ func file_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_nodepb_node_proto_rawDescData
 }
 
-var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_nodepb_node_proto_goTypes = []any{
 	(*PingRequest)(nil),             // 0: vulcan.node.PingRequest
 	(*PingResponse)(nil),            // 1: vulcan.node.PingResponse
@@ -650,6 +733,8 @@ var file_nodepb_node_proto_goTypes = []any{
 	(*Counter)(nil),                 // 8: vulcan.node.Counter
 	(*ReadClockRequest)(nil),        // 9: vulcan.node.ReadClockRequest
 	(*ClockReading)(nil),            // 10: vulcan.node.ClockReading
+	(*SaveRevocationsRequest)(nil),  // 11: vulcan.node.SaveRevocationsRequest
+	(*SaveRevocationsResponse)(nil), // 12: vulcan.node.SaveRevocationsResponse
 }
 var file_nodepb_node_proto_depIdxs = []int32{
 	8, // 0: vulcan.node.Activity.clients:type_name -> vulcan.node.Counter
@@ -674,7 +759,7 @@ func file_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nodepb_node_proto_rawDesc), len(file_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
