@@ -72,6 +72,9 @@ func TestErasureSearchesMirrorThatPrecedesARestore(t *testing.T) {
 	knownbug.ExpectFailure(t, "storage3-4", f.runErase(0, "--resume", f.receiptPath).IsComplete,
 		"without --key-file, the receipt is complete although a mirror that the backup predates has the file")
 
+	f.requireMirrorFailure(0, "Warning: /copy is restored, but",
+		"restore", "TARGET", "/copy", "--config", f.joinClient("laptop"))
+	require.NoError(t, f.files.RemoveAll(t.Context(), "/copy"))
 	f.requireMirror("restore", "TARGET", "/recovered")
 	expectedHolder := "mirror " + f.options.Location + ": /runs monday"
 	require.Contains(t, f.listHolders(), expectedHolder)
