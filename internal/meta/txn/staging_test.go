@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
@@ -183,8 +184,8 @@ func TestDeletedEntriesIncludeTheTargetOfAStagedRename(t *testing.T) {
 	replaced := f.CreateFile(f.destination, "file")
 	_, err := f.sendWithoutCommands(f.NewRequest(f.newRename()), isDecide)
 	require.NoError(t, err)
-	require.NoError(t, f.Shards[2].Driver.WaitForDecisions(t.Context()))
-	listed, err := f.Shards[2].NewReader().ListNameSpans(&namespacepb.ListNameSpansRequest{Directory: f.destination})
+	listed, err := namespacetest.Read(f.Cluster, f.destination, namespace.Reader.ListNameSpans,
+		&namespacepb.ListNameSpansRequest{Directory: f.destination})
 	require.NoError(t, err)
 	deleted := slices.DeleteFunc(listed.Spans, func(span *namespacepb.NameSpan) bool { return span.EndNs == 0 })
 	require.Len(t, deleted, 1)
