@@ -25,4 +25,5 @@
   A storage node or control leader of 0.6.0 still behaves as before.
 - **Result:** in the same scenario `status` exited with 0 after 7.0 s, and all 887 files were readable.
 - **Tests:** `TestFallbackWriteIsPendingUntilItsBlockIsInThreeDomains`, `TestBlockInTwoDomainsGoesToTheNextCandidateOfAFullOwner`,
-  `TestSpreadCheckMakesNoExceptionForALostDomain`, `TestStatusWaitsOnlyForTheSpreadOfEarlierFallbackWrites`, `TestCopiesInOneFailureDomainCountOnce`.
+  `TestSpreadCheckMakesNoExceptionForALostDomain`, `TestStatusWaitsOnlyForTheSpreadOfEarlierFallbackWrites`, `TestCopiesInOneFailureDomainCountOnce`,
+  `TestStatusFailsUntilFallbackWritesAreSpread` for the wait alone, and `TestStatusWaitsForSavesThatMissedAPausedRack` on real processes.
