@@ -27,4 +27,4 @@ space in their answers. It reserves 11 times each block until the next answer, b
 ## What it costs
 
 Above 60%, a block with eight or nine fragments stays so until nodes return or are added. A clone of it stores three copies, like new bytes,
-so a large clone during a rack's outage [fails at 80%](bugs/coding-3-clone-copies-coded-blocks.md#clones-during-a-racks-outage).
+so a large clone during a rack's outage [fails from 80%](bugs/coding-3-clone-copies-coded-blocks.md#clones-during-a-racks-outage).

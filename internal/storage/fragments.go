@@ -13,25 +13,38 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/coding"
 )
 
-// maxCloneFillPercent leaves a margin to the use at which history is discarded.
-const maxCloneFillPercent = 80
+const (
+	// largeCloneFillPercent is the use from which a node refuses large clones. History is discarded from 85%.
+	largeCloneFillPercent = 80
+	// A clone is large if its copies take more than 1/largeCloneDivisor of the free space.
+	largeCloneDivisor = 10
+)
 
-// checkSpareSpace refuses a new copy of hash, which a clone of its incomplete stripe needs, above maxCloneFillPercent.
-func (node *Node) checkSpareSpace(hash block.Hash) error {
+// checkSpareSpace refuses a new copy of hash, which a clone of its incomplete stripe needs, if the clone endangers the
+// free space. shareBytes is the clone_share_bytes of the request.
+func (node *Node) checkSpareSpace(hash block.Hash, shareBytes uint64) error {
 	if _, err := node.store.Lookup(hash); err == nil {
 		return nil
 	}
 	usage, _ := node.store.GetUsage() // A disk that does not answer counts with its last values.
-	usedBytes := float64(usage.LiveBytes + usage.GarbageBytes)
-	if 100*usedBytes < maxCloneFillPercent*(usedBytes+float64(usage.AvailableBytes)) {
+	if hasSpaceForClone(usage, shareBytes) {
 		return nil
 	}
-	return fserr.New(fserr.NoSpace, "the coded block lacks fragments and needs three copies, but storage node %q is "+
-		"%d%% full; wait for the absent nodes, or copy the file through a mount",
-		node.options.Name, maxCloneFillPercent)
+	return fserr.New(fserr.NoSpace, "the coded block lacks fragments and needs three copies, but such copies would "+
+		"take too much of the %d free bytes of storage node %q; wait for the absent nodes, or copy fewer files",
+		usage.AvailableBytes, node.options.Name)
+}
+
+// hasSpaceForClone reports whether a node with usage accepts a clone that has put about shareBytes on it.
+// The space for one block is left to saves.
+func hasSpaceForClone(usage blockstore.Usage, shareBytes uint64) bool {
+	usedBytes := float64(usage.LiveBytes + usage.GarbageBytes)
+	return 100*usedBytes < largeCloneFillPercent*(usedBytes+float64(usage.AvailableBytes)) ||
+		shareBytes <= uint64(max(usage.AvailableBytes-block.MaxSize, 0)/largeCloneDivisor)
 }
 
 // addFragmentMasks describes the node's fragments of hash in replica.

@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fragment"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
 )
 
@@ -26,4 +27,26 @@ func TestCheckReportsTheLowestStampOfFragments(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, uint32(0b111), response.Replicas[0].FragmentMask)
 	require.Equal(t, uint64(5), response.Replicas[0].FragmentStamp)
+}
+
+func TestNodeRefusesOnlyClonesThatEndangerItsFreeSpace(t *testing.T) {
+	const gibibyte = 1 << 30
+	for _, test := range []struct {
+		usedPercent int64
+		shareBytes  uint64
+		isAccepted  bool
+	}{
+		{79, 50 * gibibyte, true},
+		{81, 1 << 20, true},
+		{81, gibibyte, true},
+		{81, 2 * gibibyte, false},
+		{99, 1 << 20, true},
+		{99, gibibyte, false},
+		{100, 1, false},
+	} {
+		usage := blockstore.Usage{
+			LiveBytes: test.usedPercent * gibibyte, AvailableBytes: (100 - test.usedPercent) * gibibyte,
+		}
+		require.Equal(t, test.isAccepted, hasSpaceForClone(usage, test.shareBytes), "%+v", test)
+	}
 }

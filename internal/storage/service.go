@@ -63,8 +63,8 @@ func (node *Node) handlePut(
 	if err != nil {
 		return nil, nil, err
 	}
-	if request.IsSpareSpaceOnly {
-		if err := node.checkSpareSpace(hash); err != nil {
+	if request.CloneShareBytes > 0 {
+		if err := node.checkSpareSpace(hash, request.CloneShareBytes); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -3,6 +3,7 @@ package block
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 )
 
 // ErrHot is the result of a get of part of a block that has too many readers.
@@ -19,16 +20,19 @@ func WithoutRedirect(ctx context.Context) context.Context {
 // AcceptsRedirect reports whether ctx does not derive from WithoutRedirect.
 func AcceptsRedirect(ctx context.Context) bool { return ctx.Value(withoutRedirectKey{}) == nil }
 
-type spareSpaceKey struct{}
+type copiedBytesKey struct{}
 
-// WithSpareSpaceOnly returns a context for stamps whose failure loses nothing. If a coded block needs copies, they
-// may use only the space that costs no history.
-func WithSpareSpaceOnly(ctx context.Context) context.Context {
-	return context.WithValue(ctx, spareSpaceKey{}, true)
+// WithCopiedBytes returns a context for the stamps of a clone or restore, whose failure loses nothing. They add the
+// length of each coded block that needs copies to copiedBytes, and fail if that sum endangers the free space.
+func WithCopiedBytes(ctx context.Context, copiedBytes *atomic.Int64) context.Context {
+	return context.WithValue(ctx, copiedBytesKey{}, copiedBytes)
 }
 
-// IsSpareSpaceOnly reports whether ctx derives from WithSpareSpaceOnly.
-func IsSpareSpaceOnly(ctx context.Context) bool { return ctx.Value(spareSpaceKey{}) != nil }
+// GetCopiedBytes returns the argument of WithCopiedBytes, or nil.
+func GetCopiedBytes(ctx context.Context) *atomic.Int64 {
+	copiedBytes, _ := ctx.Value(copiedBytesKey{}).(*atomic.Int64)
+	return copiedBytes
+}
 
 // Range is the bytes [Offset, Offset+Length) of a block of BlockLength bytes.
 type Range struct {

@@ -111,7 +111,7 @@ func New(options Options) *Client {
 // and does not reference data after it returns.
 func (c *Client) Put(ctx context.Context, hash block.Hash, data []byte, epoch ids.Epoch) error {
 	c.recordWriteEpoch(epoch)
-	return c.runPut(ctx, c.newPutOperation(hash, data, epoch, false))
+	return c.runPut(ctx, c.newPutOperation(hash, data, epoch, 0))
 }
 
 func (c *Client) runPut(ctx context.Context, put operation) error {
@@ -122,7 +122,7 @@ func (c *Client) runPut(ctx context.Context, put operation) error {
 	return err
 }
 
-func (c *Client) newPutOperation(hash block.Hash, data []byte, epoch ids.Epoch, isSpareSpaceOnly bool) operation {
+func (c *Client) newPutOperation(hash block.Hash, data []byte, epoch ids.Epoch, cloneShareBytes uint64) operation {
 	return operation{
 		name:          "put",
 		hash:          hash,
@@ -131,7 +131,7 @@ func (c *Client) newPutOperation(hash block.Hash, data []byte, epoch ids.Epoch, 
 		tracker:       c.puts,
 		window:        c.uploads,
 
-		isSpareSpaceOnly: isSpareSpaceOnly,
+		isForClone: cloneShareBytes > 0,
 		listNodes: func(clusterMap *placement.Map) []*placement.Node {
 			return c.puts.sortByHealth(clusterMap.GetCandidates(placement.GetGroup(hash)))
 		},
@@ -139,7 +139,7 @@ func (c *Client) newPutOperation(hash block.Hash, data []byte, epoch ids.Epoch, 
 			growStack(0)
 			request := &storagepb.PutRequest{
 				Hash: hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID),
-				IsSpareSpaceOnly: isSpareSpaceOnly,
+				CloneShareBytes: cloneShareBytes,
 			}
 			response, _, err := storagepb.Put.Call(ctx, c.options.Pool, node.Address, request, data)
 			c.prober.slowNodes.Update(response.GetSlowNodes())

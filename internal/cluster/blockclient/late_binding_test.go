@@ -48,7 +48,7 @@ func newPingingPut(t *testing.T, nodeCount int) (*quorum, time.Time) {
 	}
 	data, whole := makeBlock(1, minLateBoundBytes)
 	q := &quorum{
-		operation: client.newPutOperation(whole.Hash, data, 1, false), client: client,
+		operation: client.newPutOperation(whole.Hash, data, 1, 0), client: client,
 		results: make(chan *attempt, 2*nodeCount),
 	}
 	q.beginPass(cluster.GetMap())

@@ -57,7 +57,7 @@ func TestSmallPutReplacesThreeOwnersOnSlowMachinesWhenTheyAreLate(t *testing.T) 
 	}
 	data, whole := makeBlock(1, 100)
 	q := &quorum{
-		operation: client.newPutOperation(whole.Hash, data, 1, false), client: client,
+		operation: client.newPutOperation(whole.Hash, data, 1, 0), client: client,
 		results: make(chan *attempt, placement.CandidateCount),
 	}
 	q.beginPass(cluster.GetMap())

@@ -37,9 +37,9 @@ type operation struct {
 	requiredCount int
 	// isSinglePass makes the call fail as soon as its candidates are exhausted.
 	isSinglePass bool
-	// isSpareSpaceOnly is the field of storagepb.PutRequest.
-	isSpareSpaceOnly bool
-	tracker          *nodeTracker
+	// isForClone is set for a put with a clone_share_bytes, which does not wait for space.
+	isForClone bool
+	tracker    *nodeTracker
 	// confirmedNodes are fewer than requiredCount nodes that count as successes of a write without an attempt.
 	confirmedNodes []*placement.Node
 	// window is nil if the operation transfers no block.
@@ -327,7 +327,7 @@ func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
 	}
 	clusterMap := q.client.options.Maps.GetMap()
 	// A full failure domain is awaited until the map shows that nothing will free it.
-	isSpaceAwaited := !q.isSpareSpaceOnly && (!clusterMap.Record().IsFull || clusterMap.Record().IsFreeingSpace)
+	isSpaceAwaited := !q.isForClone && (!clusterMap.Record().IsFull || clusterMap.Record().IsFreeingSpace)
 	isRefused := q.refusalCount > 0 && q.candidateCount-q.refusalCount < q.requiredCount ||
 		!isSpaceAwaited && q.lacksSpace()
 	if isRefused && refreshErr == nil && clusterMap.Version() == q.clusterMap.Version() {

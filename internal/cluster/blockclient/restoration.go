@@ -151,7 +151,7 @@ func (r *restorer) restoreBlock(ctx context.Context, whole block.Range, holders,
 		}
 	}
 	defer bufpool.Put(data)
-	put := c.newPutOperation(whole.Hash, data, r.request.Epoch, false)
+	put := c.newPutOperation(whole.Hash, data, r.request.Epoch, 0)
 	listCandidates := put.listNodes
 	put.listNodes = func(clusterMap *placement.Map) []*placement.Node {
 		return moveNodesToFront(listCandidates(clusterMap), slices.Concat(holders, spares))

@@ -19,7 +19,7 @@ const maxStampRestartCount = 2
 
 // Stamp gives an existing block of blockLength bytes the guarantee of a Put
 // with epoch. It transfers the bytes only if neither three responsive candidates nor a
-// stripe have them, and fails like Get if the block no longer exists. See also block.WithSpareSpaceOnly.
+// stripe have them, and fails like Get if the block no longer exists. See also block.WithCopiedBytes.
 func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error {
 	c.recordWriteEpoch(epoch)
 	whole := block.Range{Hash: hash, BlockLength: blockLength, Length: blockLength}
@@ -40,7 +40,16 @@ func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, ep
 		return err
 	}
 	defer bufpool.Put(data)
-	return c.runPut(ctx, c.newPutOperation(hash, data, epoch, isCoded && block.IsSpareSpaceOnly(ctx)))
+	copiedBytes := block.GetCopiedBytes(ctx)
+	if !isCoded || copiedBytes == nil {
+		return c.Put(ctx, hash, data, epoch)
+	}
+	nodeCount := int64(max(c.options.Maps.GetMap().CountPlacedNodes(), 1))
+	shareBytes := placement.CopyCount * copiedBytes.Add(int64(blockLength)) / nodeCount
+	if err = c.runPut(ctx, c.newPutOperation(hash, data, epoch, uint64(max(shareBytes, 1)))); err != nil {
+		copiedBytes.Add(-int64(blockLength)) // The caller may repeat the stamp.
+	}
+	return err
 }
 
 // stampResponsiveCopies reports whether three candidates have stamped whole. If that is late or fails, ConfirmCopies

@@ -68,6 +68,8 @@ type Copier struct {
 	destinationRoot                      atomic.Uint64
 	FileCount, DirectoryCount, ByteCount atomic.Int64
 	created                              creationSet
+	// copiedBytes is the argument of block.WithCopiedBytes.
+	copiedBytes atomic.Int64
 	// ExpiredDirectories is the set of ids.Inode whose permissions at the restored instant are unknown.
 	ExpiredDirectories sync.Map
 }
@@ -230,8 +232,8 @@ func (t *Copier) CopyContents(
 	}
 	t.Client.Meta.ReportUnleasedRead(source.GetInode())
 	source.RecordAccess()
-	actor := openfile.Actor{Caller: t.Client.Caller}
-	if _, err := handle.CopyRange(block.WithSpareSpaceOnly(ctx), actor, source, 0, 0, size); err != nil {
+	actor, copyCtx := openfile.Actor{Caller: t.Client.Caller}, block.WithCopiedBytes(ctx, &t.copiedBytes)
+	if _, err := handle.CopyRange(copyCtx, actor, source, 0, 0, size); err != nil {
 		DiscardHandle(ctx, handle)
 		return destination.Path.WrapError("copy", err)
 	}

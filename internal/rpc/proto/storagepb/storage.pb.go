@@ -84,10 +84,11 @@ type PutRequest struct {
 	// The node that the caller means to reach, so that one process at a reused
 	// address is never counted as two replicas.
 	NodeId uint32 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// A node that is 80% full refuses a new copy. Release 0.6.0 ignores this.
-	IsSpareSpaceOnly bool `protobuf:"varint,5,opt,name=is_spare_space_only,json=isSpareSpaceOnly,proto3" json:"is_spare_space_only,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a clone or restore that must copy coded blocks, the mean bytes per node of its copies, including this one.
+	// A node may refuse a new copy because of it. Release 0.6.0 ignores this.
+	CloneShareBytes uint64 `protobuf:"varint,5,opt,name=clone_share_bytes,json=cloneShareBytes,proto3" json:"clone_share_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
@@ -148,11 +149,11 @@ func (x *PutRequest) GetNodeId() uint32 {
 	return 0
 }
 
-func (x *PutRequest) GetIsSpareSpaceOnly() bool {
+func (x *PutRequest) GetCloneShareBytes() uint64 {
 	if x != nil {
-		return x.IsSpareSpaceOnly
+		return x.CloneShareBytes
 	}
-	return false
+	return 0
 }
 
 type PutResponse struct {
@@ -1195,15 +1196,15 @@ var File_storagepb_storage_proto protoreflect.FileDescriptor
 
 const file_storagepb_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x17storagepb/storage.proto\x12\x0evulcan.storage\"\x9f\x01\n" +
+	"\x17storagepb/storage.proto\x12\x0evulcan.storage\"\x9c\x01\n" +
 	"\n" +
 	"PutRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
 	"mapVersion\x12\x17\n" +
-	"\anode_id\x18\x04 \x01(\rR\x06nodeId\x12-\n" +
-	"\x13is_spare_space_only\x18\x05 \x01(\bR\x10isSpareSpaceOnly\"c\n" +
+	"\anode_id\x18\x04 \x01(\rR\x06nodeId\x12*\n" +
+	"\x11clone_share_bytes\x18\x05 \x01(\x04R\x0fcloneShareBytes\"c\n" +
 	"\vPutResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +

@@ -27,7 +27,7 @@ func (m *PutRequest) CloneVT() *PutRequest {
 	r.Epoch = m.Epoch
 	r.MapVersion = m.MapVersion
 	r.NodeId = m.NodeId
-	r.IsSpareSpaceOnly = m.IsSpareSpaceOnly
+	r.CloneShareBytes = m.CloneShareBytes
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -440,7 +440,7 @@ func (this *PutRequest) EqualVT(that *PutRequest) bool {
 	if this.NodeId != that.NodeId {
 		return false
 	}
-	if this.IsSpareSpaceOnly != that.IsSpareSpaceOnly {
+	if this.CloneShareBytes != that.CloneShareBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -923,13 +923,8 @@ func (m *PutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsSpareSpaceOnly {
-		i--
-		if m.IsSpareSpaceOnly {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.CloneShareBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CloneShareBytes))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1891,8 +1886,8 @@ func (m *PutRequest) SizeVT() (n int) {
 	if m.NodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeId))
 	}
-	if m.IsSpareSpaceOnly {
-		n += 2
+	if m.CloneShareBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CloneShareBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2349,9 +2344,9 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSpareSpaceOnly", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CloneShareBytes", wireType)
 			}
-			var v int
+			m.CloneShareBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2361,12 +2356,11 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.CloneShareBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsSpareSpaceOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
