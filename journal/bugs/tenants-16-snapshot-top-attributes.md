@@ -10,3 +10,4 @@
 - **Rejected:** A check in the `Getattr` of the series directory. It admits whoever may enter any one snapshot of the series.
 - **Cost:** A second access check per path through a top directory that has an ACL. One inspection of the caller per path, except for root.
 - **Test:** `TestSnapshotMountHidesTheTopOfAPrivateSnapshot`.
+- **Gap in that fix,** found by an independent model: `fstatat` accepts `AT_STATX_DONT_SYNC` too, and still revealed the attributes. It now counts like `statx`, in the same test.

@@ -30,6 +30,9 @@ func TestSnapshotMountHidesTheTopOfAPrivateSnapshot(t *testing.T) {
 	listNames, readACL := `run_python 'os.listxattr(path)'`, `run_python 'os.getxattr(path, "system.posix_acl_access")'`
 	const readCachedOwner = `stat --cached=always -c %u $series/own`
 	f.outsider.requireFailure(t, prefix+readCachedOwner, "Permission denied")
+	// fstatat accepts AT_STATX_DONT_SYNC too.
+	const callFstatat = `run_python '__import__("ctypes").CDLL(None).fstatat(-100, path.encode(), bytes(256), 0x4000)'`
+	require.Equal(t, "-1\n", f.outsider.requireSuccess(t, prefix+callFstatat))
 	f.outsider.requireFailure(t, prefix+listNames, "Permission denied")
 	f.outsider.requireFailure(t, prefix+readACL, "Permission denied")
 	require.Contains(t, f.member.requireSuccess(t, prefix+listNames), "user.sample")
@@ -46,6 +49,7 @@ END
 			grep "Cannot allocate memory" <<< "$output"
 			test "$(readlink /proc/self/cwd)" = $series/own`)
 	}
+	require.Equal(t, "0\n", f.member.requireSuccess(t, prefix+callFstatat))
 	require.Equal(t, "2001\n", f.member.requireSuccess(t, prefix+readCachedOwner))
 }
 

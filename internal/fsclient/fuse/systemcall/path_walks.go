@@ -120,8 +120,11 @@ func (c Call) ReadWalks() (walks []Walk) {
 // NeedsRequestToSucceed reports whether the call certainly cannot use a directory that it has looked up without a
 // further request for that directory. The result depends only on registers, which no other thread can change.
 func (c Call) NeedsRequestToSucceed() bool {
-	if c.number == unix.SYS_STATX {
+	switch c.number {
+	case unix.SYS_STATX:
 		return c.registers[2]&unix.AT_STATX_DONT_SYNC == 0 && c.registers[3]&unix.STATX_BASIC_STATS != 0
+	case unix.SYS_NEWFSTATAT:
+		return c.registers[3]&unix.AT_STATX_DONT_SYNC == 0
 	}
 	return !c.MayKeepReference()
 }
