@@ -5,11 +5,12 @@
   `--resume` erased that file's history, and exited with 0.
 - **Cause.** A receipt named its files by the cluster's ID and inode numbers, and a restored cluster reuses both.
 - **Fix.** The receipt has the ID of the restore, which is random even for two restores of one backup. With another ID, `--resume` discards the numbers.
-  It takes the files that had one of the paths when the erasure began, which the backup may have brought back, and those that the hashes identify.
+  It takes those of the files that had one of the paths before the erasure began, which the backup may have brought back, and those that the hashes identify.
   A receipt of 0.6.0 has no ID, so every restored cluster treats it that way.
 - **Rejected.** Never reusing a number. Two restores of one backup share only the clock, and a counter from the clock exceeds the 20 bits that 32-bit programs
   leave it. That was [built](operator-11-restore-reuses-project-id.md) and [reverted](quota-8-restore-breaks-32-bit-stat.md), and would not help restored clusters.
   Refusing the receipt: a new erasure matches no file at a lost path, and can never be complete.
+- **Failed first.** Taking every such file, whatever its number. A model tester showed that this erased a live file which had the path in the backup, and had moved away.
 - **Cost.** Two optional fields. The command of 0.6.0 ignores them, and still has the bug.
 - **Test.** `TestResumedErasureIdentifiesItsFilesAgainAfterEachRestore`
 

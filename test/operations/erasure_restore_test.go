@@ -87,3 +87,19 @@ func TestErasureSearchesMirrorThatPrecedesARestore(t *testing.T) {
 	f.RequireCommand("mirror", "forget", "/recovered", f.options.Location)
 	require.Equal(t, "[]\n", f.RequireCommand("snapshot", "series", "--json"))
 }
+
+func TestResumedErasureKeepsFileThatHadItsPathOnlyInTheBackup(t *testing.T) {
+	f, ctx := newErasureFixture(startMirrorFixture(t)), t.Context()
+	require.NoError(t, f.files.WriteFile(ctx, f.erasedPath, nil, 0o644))
+	movedInode := f.getInode(f.erasedPath)
+	backupPath, backupID := f.createBackup()
+	f.RequireCommand("backup", "release", backupID)
+	require.NoError(t, f.files.Rename(ctx, f.erasedPath, "/archived"))
+	f.collectGarbage("--retention", "0s")
+	f.writeRevision(f.erasedPath, 10_000)
+	require.Len(t, f.runErase(0, f.erasedPath, "--receipt", f.receiptPath).Files, 1)
+
+	f.restoreAndReleaseBackup(backupPath, backupID)
+	require.Empty(t, f.runErase(0, "--resume", f.receiptPath).Files)
+	require.Equal(t, movedInode, f.getInode(f.erasedPath))
+}

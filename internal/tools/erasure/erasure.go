@@ -90,10 +90,14 @@ func Resume(ctx context.Context, tree *treeclient.Client, receipt *Receipt, opti
 	if record.ReplacedClusterId == receipt.RestoreID {
 		return newErasure(ctx, tree, receipt, options, math.MinInt64)
 	}
-	// A restored cluster reuses the inode numbers that its backup lacks, so only paths and hashes identify the files.
+	// A restored cluster reuses the inode numbers that its backup lacks, so a path or hash must confirm each.
 	receipt.FormerFiles, receipt.Files = append(receipt.FormerFiles, receipt.Files...), []File{}
 	receipt.RestoreID = record.ReplacedClusterId
 	e, err := newErasure(ctx, tree, receipt, options, receipt.StartTime.UnixNano())
+	// A file that the receipt never listed had left the path, and its history, before the erasure began.
+	receipt.Files = slices.DeleteFunc(receipt.Files, func(found File) bool {
+		return !slices.ContainsFunc(receipt.FormerFiles, func(listed File) bool { return listed.Inode == found.Inode })
+	})
 	if len(receipt.Files) > 0 {
 		receipt.NamedUntil = time.Time{} // The backup has brought names back.
 	}
