@@ -18,3 +18,11 @@ With the leader killed every 12 s on a local cluster, another mount got the lock
 **Cost:** about 27 small log entries per dead client, and one commit for the first renewal after a gap of 3 s. Terms below 3 s, a leader of an earlier release, and one that has only just started, still restart or stop the timers.
 
 **Tests:** `TestG4NewLeaderContinuesTheTimerOfAnIdleSession`, `TestIdleTimesPassOnlyToTheDirectSuccessor`, and `idle_times_test.go` of package `session`.
+
+## An election during a network outage
+
+- **Found by** a model tester of that fix. Two mounts were cut off 8 s apart, and the leader changed 8 s later. The first mount's session expired after 33 s, not after 20 timeouts.
+- **Cause:** the second session was not logged yet, so its timer restarted. It became overdue, which shows the outage, only after the first one's timer had run out.
+- **Fix:** an inherited timer expires nothing while the overdue sessions and those that have not reached the new leader would together be an outage.
+- **Cost:** a dead mount's session lasts until enough others have found the leader, and no longer than with a restarted timer.
+- **Test:** `TestInheritedTimerWaitsUntilAnOutageIsExcluded`.

@@ -23,11 +23,14 @@ func (t *Tracker) FindExpired(
 ) []uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.detectOutageLocked(live, now, timeout, isStorageUnreachable)
+	isOutagePossible := t.detectOutageLocked(live, now, timeout, isStorageUnreachable)
 	var expired []uint64
 	for _, id := range live {
 		report := t.getReportLocked(id, now)
 		idleTime := now - max(report.renewedAt, report.relayedAt, t.isolatedAt)
+		if isOutagePossible && idleTime <= timeout {
+			continue // Only an inherited timer could have run out.
+		}
 		if t.getExpiryTimerLocked(report, now, timeout) > timeout || idleTime > outageTimeoutFactor*timeout {
 			expired = append(expired, uint64(id))
 		}
@@ -45,20 +48,29 @@ func (t *Tracker) getExpiryTimerLocked(report *sessionReport, now, timeout time.
 	return idleTime
 }
 
+// detectOutageLocked records an outage. It reports whether there is one if the sessions that have not reached this
+// leader count as overdue: their timers have restarted, unless the previous leader had logged them.
 func (t *Tracker) detectOutageLocked(
 	live []ids.SessionID, now, timeout time.Duration, isStorageUnreachable bool,
-) {
-	overdueCount := 0
+) (isOutagePossible bool) {
+	var overdueCount, unreportedCount int
 	for _, id := range live {
-		if t.getReportLocked(id, now).getIdleTime(now, timeout) > timeout/2 {
+		if report := t.getReportLocked(id, now); report.getIdleTime(now, timeout) > timeout/2 {
 			overdueCount++
+		} else if report.oldestEpoch == 0 && report.relayedAt == 0 {
+			unreportedCount++
 		}
 	}
-	areAllOverdue := overdueCount == len(live)
 	switch {
-	case areAllOverdue && isStorageUnreachable:
+	case overdueCount == len(live) && isStorageUnreachable:
 		t.isolatedAt = now
-	case areAllOverdue && overdueCount > 1, overdueCount >= minOutageSessionCount && 2*overdueCount > len(live):
+	case isOutage(overdueCount, len(live)):
 		t.outageAt = now
 	}
+	return isOutage(overdueCount+unreportedCount, len(live))
+}
+
+func isOutage(overdueCount, liveCount int) bool {
+	return overdueCount == liveCount && overdueCount > 1 ||
+		overdueCount >= minOutageSessionCount && 2*overdueCount > liveCount
 }

@@ -86,3 +86,22 @@ func TestRenewalEndsAnInheritedIdleTime(t *testing.T) {
 	require.Empty(t, tracker.FindExpired(live, maxFailoverDelay, idleTestTimeout, false))
 	require.Equal(t, []uint64{3}, tracker.FindExpired(live, maxFailoverDelay+time.Second, idleTestTimeout, false))
 }
+
+// Session 2 has stopped renewing too shortly before the election to be logged.
+func TestInheritedTimerWaitsUntilAnOutageIsExcluded(t *testing.T) {
+	for _, isCutOff := range []bool{true, false} {
+		tracker, live := NewTracker(), []ids.SessionID{1, 2}
+		tracker.InheritIdleTimes(map[ids.SessionID]time.Duration{1: 24 * time.Second})
+		end := 12 * time.Second
+		if isCutOff {
+			end = 10 * idleTestTimeout
+		}
+		for now := time.Duration(0); now <= end; now += time.Second {
+			require.Empty(t, tracker.FindExpired(live, now, idleTestTimeout, false), "now=%v", now)
+		}
+		if !isCutOff {
+			tracker.RecordRenewal(2, 1, end)
+			require.Equal(t, []uint64{1}, tracker.FindExpired(live, end, idleTestTimeout, false))
+		}
+	}
+}
