@@ -19,13 +19,14 @@
 ## A directory that was renamed and deleted between two pushes
 
 - **Cause.** Neither the series nor the target had the later path, so the directory counted as deleted at the pushed one.
-- **Fix.** A push asks history where a deleted directory was last (`history.FindLastPath`), and records that path with `is_deleted_at_path`.
+- **Fix.** A push asks history where a deleted directory was last (`history.FindLastPath`), and sets `is_deleted_at_path` if that is the listed path.
   `--keep` expires a deleted directory's roots only with that flag. This also fixes [late-1](late-1-push-lists-archive-at-former-path.md).
 - **Rejected.** Never expiring a deleted directory, which lets the target of a directory that is recreated daily grow for ever. Expiring when
   history has no answer: deleting a large archive is what makes a full cluster discard history.
 - **Cost.** One optional field in a root, and one listing of the parent's history for each deleted directory. Snapshots stay until `mirror delete`
   if that history has expired, and after `mv /ref /ref.old; rm -r /ref.old`. Older commands still expire them.
 - **Test.** `TestMirrorExpiresOnlyDirectoriesThatWereDeletedAtThePushedPath`
-- **Regression** (regateways-1, 2), found by an independent model before any release. The relabelled series was not superseded, so a restore of its new
-  path returned it in place of the present directory, and a restore without `--path` found two directories. A series that moves to a path other than
-  the pushed one is now marked. `TestMirrorRestoresNoDirectoryThatWasOnlyDeletedAtThePath` shows it.
+- **Failed attempts** (regateways-1, 2, 8), found by an independent model before any release. Listing the series under the path of its deletion made
+  a restore of that path return it in place of the present directory. Marking it as superseded too made a restore of the pushed path return its
+  predecessor after `mv runs trash; rm -r trash`. History now changes a path only to the one that is being pushed, and otherwise only limits `--keep`.
+  `TestMirrorKeepsItsPromisesUnderRandomRenames` checks random sequences against the manual's rules.

@@ -106,7 +106,7 @@ func TestMirrorExpiresOnlyDirectoriesThatWereDeletedAtThePushedPath(t *testing.T
 	archive("/old/2025")
 	require.NoError(t, f.files.RemoveAll(ctx, "/old"))
 	f.pushNewFile("pushed")
-	f.requireRestoredDigest(archivedDigest, "--path", "/old/2025")
+	f.requireRestoredDigest(archivedDigest, "--path", "/data", "--snapshot", "archived")
 	f.requireRestoredDigest(f.computeDigest("/data"))
 
 	require.NoError(t, f.files.Rename(ctx, "/data", "/2026"))

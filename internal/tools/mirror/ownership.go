@@ -56,12 +56,15 @@ func (p *pusher) updateLabel(ctx context.Context, directory uint64, label series
 		return label, nil
 	}
 	path, isDeleted, err := p.findSeriesPath(ctx, directory)
-	if path != "" {
-		// No push of that path has sent the series, so a restore of it must prefer the directories that one has.
-		label.isSuperseded = label.isSuperseded || path != label.path && path != p.Path
-		label.path, label.isDeletedAtPath = path, isDeleted
+	if err != nil {
+		return label, err
 	}
-	return label, err
+	// A restore selects a deleted directory by the path that was pushed, and not by a later one, such as /trash.
+	if !isDeleted || path == p.Path {
+		label.path = path
+	}
+	label.isDeletedAtPath = isDeleted && path == label.path
+	return label, nil
 }
 
 // relabelSeries updates the label of the roots of directory. isSuperseded can only add that mark.
@@ -88,8 +91,8 @@ func (p *pusher) listFormerDirectories(roots []Root) (directories []uint64) {
 	return directories
 }
 
-// updateOwnership records in the roots of p.Series where their directory is or was deleted, and this cluster in the
-// adopted ones. It changes both the target and roots.
+// updateOwnership records in the roots of p.Series whether their directory is or was deleted at p.Path, and this
+// cluster in the adopted ones. It changes both the target and roots.
 func (p *pusher) updateOwnership(ctx context.Context, roots []Root) (adoptedCount int, _ error) {
 	for _, series := range p.Series {
 		if err := p.detachLostRoots(ctx, roots, series); err != nil {
