@@ -75,6 +75,15 @@ func (acl ACL) getEntry(index int) ACLEntry {
 	}
 }
 
+// ListEntries decodes the ACL.
+func (acl ACL) ListEntries() []ACLEntry {
+	entries := make([]ACLEntry, acl.countEntries())
+	for index := range entries {
+		entries[index] = acl.getEntry(index)
+	}
+	return entries
+}
+
 // Validate returns E2BIG above MaxACLEntries, and EINVAL for a malformed ACL. The
 // other functions of this package expect a valid one.
 func (acl ACL) Validate() error {
@@ -141,9 +150,8 @@ func (acl ACL) WithMode(mode uint32) ACL {
 	if len(acl) == 0 {
 		return nil
 	}
-	entries := make([]ACLEntry, acl.countEntries())
+	entries := acl.ListEntries()
 	for index := range entries {
-		entries[index] = acl.getEntry(index)
 		if shift, isInMode := acl.getModeShift(entries[index].Tag); isInMode {
 			entries[index].Access = Access(mode>>shift) & allAccess
 		}

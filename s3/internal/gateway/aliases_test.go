@@ -135,6 +135,49 @@ func TestListedLinkFollowsATargetThatIsReplacedWithoutAMoveOntoIt(t *testing.T) 
 	f.requireObject("published/sample", "third")
 }
 
+// advanceTime makes the gateway's records of examined keys older by duration.
+func (f *fixture) advanceTime(duration time.Duration) {
+	b := f.server.backend
+	for _, table := range []*examinedKeys{&b.examined, &b.listedLinks, &b.listedDirectories, &b.moveDestinations} {
+		table.mu.Lock()
+		table.startTime = table.startTime.Add(-duration)
+		for _, files := range []map[examinedFile][]examinedKey{table.current, table.previous} {
+			for _, keys := range files {
+				for index := range keys {
+					keys[index].time = keys[index].time.Add(-duration)
+				}
+			}
+		}
+		table.mu.Unlock()
+	}
+}
+
+func TestListingDuringALongMoveKeepsItsDestinations(t *testing.T) {
+	f := newFixture(t)
+	// An empty step takes two minutes.
+	for name, sequence := range map[string]struct {
+		steps  []string
+		isMove bool
+	}{
+		"source-again": {[]string{"work", "published", "", "work", "", "work"}, true},
+		"links-again":  {[]string{"published", "work", "", "published", ""}, true},
+		"separate":     {[]string{"work", "", "published", "", "work"}, false},
+	} {
+		link, target := name+"/published/sample", name+"/work/sample"
+		f.requireSuccess(f.putObject(name+"/published/", ""), f.putObject(target, "data"),
+			f.files.Symlink(t.Context(), "../work/sample", link))
+		for _, step := range sequence.steps {
+			if step == "" {
+				f.advanceTime(2 * time.Minute)
+			} else {
+				f.listKeys(name+"/"+step+"/", "/", 1000)
+			}
+		}
+		require.NoError(t, f.deleteObject(target))
+		require.Equal(t, sequence.isMove, f.statPath(link).Mode().IsRegular(), name)
+	}
+}
+
 func TestDeleteOfALinkAndItsTargetLeavesNeither(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.requireSuccess(f.files.Mkdir(ctx, "published", 0o777))

@@ -41,6 +41,8 @@ type fileBackend struct {
 	downloadPermits *semaphore.Weighted
 	// examined has the keys of HEAD requests, and listedLinks those of recordListedLink.
 	examined, listedLinks, listedDirectories examinedKeys
+	// moveDestinations has the links that were in listedLinks while their target's directory was in listedDirectories.
+	moveDestinations examinedKeys
 }
 
 // bucket is one user's access to one bucket.

@@ -45,7 +45,9 @@ func (f *fileBackend) openCopySource(
 		source.Discard()
 	} else if !source.isDestination {
 		address.bucket.recordRead(address.key, source.info, true)
-		f.listedLinks.forgetFile(address.bucket.identifyFile(source.info)) // This move omits no copy.
+		file := address.bucket.identifyFile(source.info) // Its move omits no copy.
+		f.listedLinks.forgetFile(file)
+		f.moveDestinations.forgetFile(file)
 	}
 	return source, err
 }
@@ -55,10 +57,10 @@ func (a objectAddress) openCopySource(destination objectAddress) (source copySou
 		return source, err
 	}
 	source.isDestination = a.isEqual(destination)
-	ofFile, fileErr := readRestriction(source.openedFile)
-	ofDirectories, err := readDirectoryRestriction(a, destination)
-	source.restriction = ofFile.combine(ofDirectories)
-	if err = cmp.Or(fileErr, err); err != nil {
+	if source.restriction, err = readRestriction(source.openedFile); err == nil {
+		source.restriction, err = source.restriction.addDirectories(a, destination)
+	}
+	if err != nil {
 		source.Discard()
 	}
 	return source, err

@@ -15,8 +15,8 @@ import (
 const (
 	// examinationTimeout is the minimum time for which a key is remembered, unless maxExaminedFileCount ends that.
 	examinationTimeout = time.Minute
-	// listedLinkTimeout replaces it for listings, which can precede a move's last delete by hours.
-	listedLinkTimeout    = 24 * time.Hour
+	// moveTimeout replaces it for a move's destinations, whose listings can precede the last delete by hours.
+	moveTimeout          = 24 * time.Hour
 	maxExaminedFileCount = 1 << 16
 	maxKeysPerFile       = 4
 )
@@ -31,8 +31,7 @@ type examinedFile struct {
 type examinedKey struct {
 	bucketName string
 	key        objectKey
-	// time is that of the last examination. Each since startTime was within examinationTimeout of the previous one.
-	startTime, time time.Time
+	time       time.Time
 }
 
 // examinedKeys has the latest keys of each file, oldest first. Its zero value is empty.
@@ -64,6 +63,13 @@ func (e *examinedKeys) listKeys(file examinedFile) []examinedKey {
 	return e.listKeysLocked(file)
 }
 
+// hasRecentKeys returns false only if listKeys returns nothing for every file.
+func (e *examinedKeys) hasRecentKeys() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.current != nil && time.Since(e.startTime) <= 2*e.getTimeout()
+}
+
 // recordRead adds the key of a HEAD of file, and removes that of a download.
 func (e *examinedKeys) recordRead(file examinedFile, bucketName string, key objectKey, isDownload bool) {
 	e.mu.Lock()
@@ -72,16 +78,9 @@ func (e *examinedKeys) recordRead(file examinedFile, bucketName string, key obje
 	if isDownload && len(keys) == 0 {
 		return
 	}
-	startTime := time.Now()
-	keys = slices.DeleteFunc(keys, func(k examinedKey) bool {
-		isSame := k.bucketName == bucketName && k.key == key
-		if isSame && time.Since(k.time) < examinationTimeout {
-			startTime = k.startTime
-		}
-		return isSame
-	})
+	keys = slices.DeleteFunc(keys, func(k examinedKey) bool { return k.bucketName == bucketName && k.key == key })
 	if !isDownload {
-		keys = append(keys, examinedKey{strings.Clone(bucketName), key, startTime, time.Now()})
+		keys = append(keys, examinedKey{strings.Clone(bucketName), key, time.Now()})
 	}
 	if e.current == nil || len(e.current) >= maxExaminedFileCount || time.Since(e.startTime) > e.getTimeout() {
 		e.previous, e.current, e.startTime = e.current, make(map[examinedFile][]examinedKey), time.Now()
@@ -94,11 +93,6 @@ func (e *examinedKeys) forgetFile(file examinedFile) {
 	defer e.mu.Unlock()
 	delete(e.current, file)
 	delete(e.previous, file)
-}
-
-// isConcurrent reports whether k and other were examined within examinationTimeout of each other.
-func (k examinedKey) isConcurrent(other examinedKey) bool {
-	return k.startTime.Sub(other.time) < examinationTimeout && other.startTime.Sub(k.time) < examinationTimeout
 }
 
 func (b *bucket) identifyFile(info fs.FileInfo) examinedFile {
@@ -117,5 +111,6 @@ func (b *bucket) recordRead(key objectKey, info fs.FileInfo, isDownload bool) {
 	b.backend.examined.recordRead(file.selectKey(key), b.name, key, isDownload)
 	if isDownload {
 		b.backend.listedLinks.recordRead(file, b.name, key, true)
+		b.backend.moveDestinations.recordRead(file, b.name, key, true)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -26,7 +25,13 @@ func (l *listing) recordListedLink(key string, target fs.FileInfo) error {
 	targetKey, err := l.resolveSymlinks(key)
 	isInListing := l.delimiter == "" && strings.HasPrefix(targetKey, l.prefix)
 	if err == nil && !isInListing && strings.EqualFold(path.Base(key), path.Base(targetKey)) {
-		l.backend.listedLinks.recordRead(l.identifyFile(target), l.name, objectKey(key), false)
+		file := l.identifyFile(target)
+		l.backend.listedLinks.recordRead(file, l.name, objectKey(key), false)
+		var directory fs.FileInfo
+		directory, err = l.files.Stat(l.ctx, path.Dir(targetKey))
+		if err == nil && len(l.backend.listedDirectories.listKeys(l.identifyFile(directory))) > 0 {
+			l.backend.moveDestinations.recordRead(file, l.name, objectKey(key), false)
+		}
 	}
 	if errors.Is(err, fs.ErrPermission) { // The link has been replaced.
 		return nil
@@ -34,30 +39,28 @@ func (l *listing) recordListedLink(key string, target fs.FileInfo) error {
 	return ignoreAbsence(err)
 }
 
-// listMoveDestinations returns the links to file that were listed together with the directory of key.
-func (b *bucket) listMoveDestinations(key objectKey, file examinedFile) ([]examinedKey, error) {
-	links := b.backend.listedLinks.listKeys(file)
-	if len(links) == 0 {
-		return nil, nil
+// recordListedDirectory remembers a directory that can be the source of a move. Like recordListedLink, it writes its
+// table before it reads the other, so at least one of two concurrent listings finds both.
+func (l *listing) recordListedDirectory(key string, directory fs.FileInfo, children []fs.DirEntry) {
+	l.backend.listedDirectories.recordRead(l.identifyFile(directory), l.name, objectKey(key), false)
+	if !l.backend.listedLinks.hasRecentKeys() {
+		return
 	}
-	directory, err := b.files.Stat(b.ctx, key.getParent())
-	if err != nil {
-		return nil, err
+	for _, child := range children {
+		if info, err := child.Info(); err == nil {
+			file := l.identifyFile(info)
+			for _, link := range l.backend.listedLinks.listKeys(file) {
+				l.backend.moveDestinations.recordRead(file, link.bucketName, link.key, false)
+			}
+		}
 	}
-	listings := b.backend.listedDirectories.listKeys(b.identifyFile(directory))
-	return slices.DeleteFunc(links, func(link examinedKey) bool {
-		return !slices.ContainsFunc(listings, link.isConcurrent)
-	}), nil
 }
 
 // preserveLinks precedes the delete of key, whose file info describes. If a link cannot be replaced, it refuses the
 // delete until examinationTimeout after that link's examination.
 func (b *bucket) preserveLinks(key objectKey, info fs.FileInfo) error {
 	file := b.identifyFile(info)
-	others, err := b.listMoveDestinations(key, file)
-	if err != nil {
-		return err
-	}
+	others := b.backend.moveDestinations.listKeys(file)
 	if len(b.backend.examined.listKeys(file.selectKey(key))) > 0 {
 		others = append(others, b.backend.examined.listKeys(file)...)
 	}

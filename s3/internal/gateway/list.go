@@ -53,7 +53,7 @@ func (l *listing) visitDirectory(directoryKey string) error {
 	} else if err != nil {
 		return err
 	}
-	l.backend.listedDirectories.recordRead(l.identifyFile(directory.info), l.name, objectKey(directoryKey), false)
+	l.recordListedDirectory(directoryKey, directory.info, children)
 	var entries []listedEntry
 	for _, child := range children {
 		key := directoryKey + child.Name()

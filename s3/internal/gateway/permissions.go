@@ -1,11 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
-	"path"
-	"strings"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/client"
@@ -38,35 +35,6 @@ func readRestriction(source *openedFile) (restriction, error) {
 		return restriction{}, nil
 	}
 	return restriction{GID: getAttributes(source.info).GID, Mode: mode | ownerPermissions, ACL: acl}, nil
-}
-
-// readDirectoryRestriction returns the restriction of the directories above source that are not above destination.
-func readDirectoryRestriction(source, destination objectAddress) (result restriction, _ error) {
-	b := source.bucket
-	for directory := source.key.getParent(); ; directory = path.Dir(directory) {
-		if b.name == destination.bucket.name &&
-			(directory == "." || strings.HasPrefix(string(destination.key), directory+"/")) {
-			return result, nil
-		}
-		info, statErr := b.files.Stat(b.ctx, directory)
-		acl, err := b.files.GetXattr(b.ctx, directory, posix.AccessACLXattr)
-		if errors.Is(err, syscall.ENODATA) {
-			err = nil
-		}
-		if err := cmp.Or(statErr, err); err != nil {
-			return result, ignoreAbsence(err) // The source has been removed since its open.
-		}
-		if mode := posix.ACL(acl).RestrictMode(uint32(info.Mode().Perm())); mode&searchableByAll != searchableByAll {
-			found := restriction{GID: getAttributes(info).GID, Mode: ownerPermissions}
-			if mode&searchableByGroup != 0 {
-				found.Mode |= groupPermissions
-			}
-			result = result.combine(found)
-		}
-		if directory == "." {
-			return result, nil
-		}
-	}
 }
 
 // combine returns a restriction that admits nobody whom r or other excludes.

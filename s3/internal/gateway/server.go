@@ -45,8 +45,7 @@ func New(cluster *client.Client, settings *config.S3Settings, registerer prometh
 	s := &Server{
 		backend: &fileBackend{
 			cluster: cluster, ctx: context.Background(), downloadPermits: semaphore.NewWeighted(maxRequestCount),
-			listedLinks:       examinedKeys{timeout: listedLinkTimeout},
-			listedDirectories: examinedKeys{timeout: listedLinkTimeout},
+			moveDestinations: examinedKeys{timeout: moveTimeout},
 		},
 		requests: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "vulcan_s3_requests_total", Help: "S3 requests, by HTTP method and status.",
