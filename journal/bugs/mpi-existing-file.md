@@ -54,8 +54,11 @@ version (`possible_rewrite.go`). `O_TRUNC` keeps its rule.
   an `fsync` of one that writes backward. `RewritersOfAnyFileSaveWholeVersions` has a new rule for those cells. A truncator that has missed a save needs a
   second commit and two reads of the state. The first truncation of a descriptor that has read needs one read.
 - **Regressions** that an independent model found. A rewriter that saved before its first write merged like an idle rank, and its writes then left the other
-  version's tail. That now gives `EIO` (`checkLateRewrite`), where it won before. Winning would need a working copy that drops merged bytes. A rewriter that set
-  its size first failed at an `fsync` halfway, and now wins.
+  version's tail. A first fix gave `EIO` if such a tail remained. It missed a rewriter that covered all merged bytes and then merged with the rest, and failed
+  programs that had worked. Now any write over merged data that the writer has not read is the conflict that it would have had (`isLateConflict`), and the
+  save that wins drops the merged bytes. After a read it is an update, as in data sieving. A writer that truncates a version which is already empty is no rewriter, so it
+  gets `EIO`, as it did before ranks merged. Keeping the working copy on its old base was rejected: a clean copy must have the bytes of its base.
+  A rewriter that set its size first failed at an `fsync` halfway, and now wins. `RandomSequentialTruncatorsSaveWholeVersions` checks the final file.
 - **Tests.** `TestRanksWriteAnExistingFile/ompio/*`, `TestTruncatingRanksMatchModel`, and the cases of `test/contract/truncating_ranks_test.go`.
 
 ## Only rank 0 truncates (open)

@@ -39,6 +39,8 @@ var parallelWriterCases = []func(fixture){
 	testRanksThatSetTheSizeFirstMerge,
 	testRewriterThatSyncsBeforeItsWritesMixesNoVersions,
 	testRewriterThatSetsItsSizeFirstWins,
+	testTruncatorOfAnEmptiedFileMixesNoVersions,
+	testRandomSequentialTruncatorsSaveWholeVersions,
 	testWriterOfAWholeHoleWinsAfterItsSync,
 	testLockedOverwriteOfAShortFileMerges,
 	testFailedSaveIsInHistory,

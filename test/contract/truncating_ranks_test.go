@@ -127,14 +127,73 @@ func testRanksThatSetTheSizeFirstMerge(f fixture) {
 func testRewriterThatSyncsBeforeItsWritesMixesNoVersions(f fixture) {
 	startRewriter := func() descriptor {
 		f.a.saveFile("0000")
-		rewriter := f.a.openFile(os.O_WRONLY).truncateTo(0)
+		rewriter := f.a.openFile(os.O_RDWR).truncateTo(0)
 		f.b.openFile(os.O_WRONLY).truncateTo(0).writeAt(0, "bb").closeFile()
 		return rewriter.syncFile()
 	}
-	startRewriter().writeAt(0, "a").requireFailedSave()
+	for _, data := range []string{"a", "aaa"} {
+		startRewriter().writeAt(0, data).closeFile()
+		require.Equal(f, data, f.loadSavedFile())
+	}
+	startRewriter().lockRange(0, 1).writeAt(0, "a").closeFile()
+	require.Equal(f, "a", f.loadSavedFile())
+
+	updater := startRewriter()
+	require.Equal(f, "bb", updater.readFrom(0))
+	updater.writeAt(0, "a").closeFile()
+	require.Equal(f, "ab", f.loadSavedFile())
+}
+
+func testTruncatorOfAnEmptiedFileMixesNoVersions(f fixture) {
+	f.a.saveFile("0000")
+	first := f.b.openFile(os.O_WRONLY).truncateTo(0).syncFile().writeAt(0, "bb")
+	second := f.a.openFile(os.O_WRONLY).truncateTo(0)
+	first.closeFile()
+	second.syncFile().writeAt(0, "a").requireFailedSave()
 	require.Equal(f, "bb", f.loadSavedFile())
-	startRewriter().writeAt(0, "aaa").closeFile()
-	require.Equal(f, "aaa", f.loadSavedFile())
+}
+
+// Two machines truncate one version and write it in order. No call may fail, and the last save of a write must win.
+func testRandomSequentialTruncatorsSaveWholeVersions(f fixture) {
+	f.runRandomRounds(func(f fixture, random *rand.Rand, initial string) {
+		var plans [2][]func()
+		var expected string
+		for index, writer := range f.openTruncatingRanks(len(plans), len(initial)+1, 0) {
+			contents, isDirty := strings.Repeat(string(rune('a'+index)), 1+random.IntN(4)), false
+			addSave := func(save func()) {
+				plans[index] = append(plans[index], func() {
+					if save(); isDirty {
+						expected, isDirty = contents, false
+					}
+				})
+			}
+			addRandomSync := func() {
+				if random.IntN(2) == 0 {
+					addSave(func() { writer.syncFile() })
+				}
+			}
+			addRandomSync()
+			if random.IntN(3) == 0 {
+				plans[index] = append(plans[index], func() { writer.truncateTo(int64(len(contents))) })
+				addRandomSync()
+			}
+			for offset := range contents {
+				plans[index] = append(plans[index], func() {
+					writer.writeAt(int64(offset), contents[:1])
+					isDirty = true
+				})
+				addRandomSync()
+			}
+			addSave(writer.closeFile)
+		}
+		for len(plans[0])+len(plans[1]) > 0 {
+			if plan := &plans[random.IntN(len(plans))]; len(*plan) > 0 {
+				(*plan)[0]()
+				*plan = (*plan)[1:]
+			}
+		}
+		require.Equal(f, expected, f.loadSavedFile())
+	})
 }
 
 func testRewriterThatSetsItsSizeFirstWins(f fixture) {

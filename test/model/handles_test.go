@@ -44,7 +44,9 @@ type handle struct {
 	// truncatedSaveCount saves then.
 	hasMergeableTruncation bool
 	truncatedSaveCount     int
-	hasMergedBeforeWrites  bool
+	// hasMergedBeforeWrites is set if the base has only other writers' bytes. ownSize is the size without them.
+	hasMergedBeforeWrites, hasTruncatedEmptyVersion, hasReadBase bool
+	ownSize                                                      int
 	// savedRanges are the ranges of earlier saves.
 	savedRanges []edit
 }
@@ -72,9 +74,13 @@ func (r *modelRun) saveContents(h *handle) errnos {
 		hasOverwrittenFile, comparedMergeCount := h.hasOverwrittenFile(), r.comparedMergeCount
 		isPartial, hasMissedOtherClient := h.hasMergeableTruncation, h.hasMissedOtherClient()
 		switch {
-		case h.isLateRewrite():
-			r.conflictCount++
-			return errnos{syscall.EIO}
+		case h.isLateConflict():
+			if !isPartial || !h.winsAfterTruncation() {
+				r.conflictCount++
+				return errnos{syscall.EIO}
+			}
+			saved.undoneCount, saved.isFill, saved.isOnlyExtension = missedCount, false, false
+			saved.keepsNoByte, isPartial = true, false
 		case missedCount == 0:
 			saved.keepsNoByte = h.unsaved.keptSize == 0
 		case h.mergeMissedSaves():
@@ -106,7 +112,8 @@ func (r *modelRun) saveContents(h *handle) errnos {
 		}
 		saved.isOverwrite = h.isRewriter && !isPartial && !saved.isFill && comparedMergeCount == r.comparedMergeCount
 		saved.hasExactSize = h.hasExactSize()
-		h.hasMergedBeforeWrites = h.hasMergeableTruncation && len(h.edits.writes) == 0 &&
+		h.hasReadBase = false
+		h.hasMergedBeforeWrites = (h.hasMergeableTruncation || h.hasTruncatedEmptyVersion) && len(h.edits.writes) == 0 &&
 			(h.hasMergedBeforeWrites || hasMissedOtherClient && saved.undoneCount == 0)
 		file.addSave(saved, h.contents)
 		h.moveToNewestVersion()
@@ -205,6 +212,7 @@ func (r *modelRun) copyRange(destination *handle, offset int, wasFollowing bool)
 		return
 	}
 	source.beginAccess()
+	source.hasReadBase = source.hasReadBase || !source.isDirty
 	sourceOffset, length := r.random.IntN(len(source.contents)+1), r.chooseSize()
 	r.recordStep("copy %d bytes from %d to %d", length, sourceOffset, offset)
 	expected := sliceBytes(source.contents, sourceOffset, length)
@@ -224,6 +232,7 @@ func (r *modelRun) readHandle() {
 
 func (r *modelRun) checkHandleRange(h *handle, offset, length int) {
 	r.recordStep("read %d bytes at %d", length, offset)
+	h.hasReadBase = h.hasReadBase || !h.isDirty && length > 0
 	buffer := make([]byte, length)
 	count, err := h.file.ReadAt(buffer, int64(offset))
 	if count == length || !errors.Is(err, io.EOF) {

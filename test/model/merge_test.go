@@ -79,14 +79,17 @@ func (h *handle) moveToNewestVersion() {
 func (h *handle) writeContents(data []byte, offset, sequence int) {
 	if len(data) > 0 {
 		written := edit{offset, offset + len(data), sequence}
-		h.unsaved.saveCountAtLastEdit = len(h.node.saves)
+		h.unsaved.saveCountAtLastEdit, h.ownSize = len(h.node.saves), max(h.ownSize, written.end)
 		h.edits.writes, h.unsaved.writes = append(h.edits.writes, written), append(h.unsaved.writes, written)
 		h.contents, h.isDirty = overwriteBytes(h.contents, data, offset), true
 	}
 }
 
 func (h *handle) truncateContents(size, sequence int) {
-	h.unsaved.saveCountAtLastEdit = len(h.node.saves)
+	h.unsaved.saveCountAtLastEdit, h.ownSize = len(h.node.saves), size
+	if size == 0 && h.unsaved.baseSize == 0 && h.unsaved.saveCount > 0 && !h.isTruncator {
+		h.hasTruncatedEmptyVersion = true
+	}
 	if size < len(h.contents) || size == 0 || size == len(h.contents) && size < len(h.node.contents) {
 		h.edits.truncations = append(h.edits.truncations, edit{start: size, sequence: sequence})
 		h.unsaved.hasTruncation = true

@@ -119,15 +119,31 @@ func (h *handle) getOnlyWrittenPrefixSize() (size int) {
 	return size
 }
 
-// isLateRewrite reports whether h has merged before its first write, and then overwritten only the start of that data.
-func (h *handle) isLateRewrite() bool {
-	size, base := h.getOnlyWrittenPrefixSize(), h.unsaved.base
-	return h.hasMergedBeforeWrites && size < h.unsaved.keptSize && hasData(base[:size]) &&
-		hasData(base[size:h.unsaved.keptSize])
+func (h *handle) hasUnreadMergedBytes() bool { return h.hasMergedBeforeWrites && !h.hasReadBase }
+
+// isLateConflict reports whether h has merged before its first write, and then overwritten that data without a read.
+func (h *handle) isLateConflict() bool {
+	kept := h.unsaved.base[:h.unsaved.keptSize]
+	return h.hasUnreadMergedBytes() && slices.ContainsFunc(h.edits.writes, func(written edit) bool {
+		return hasData(sliceBytes(kept, written.start, written.end-written.start))
+	})
+}
+
+// dropMergedBytes leaves only the writes and the size of h in its working copy, if it has unread merged bytes.
+func (h *handle) dropMergedBytes() {
+	if !h.hasUnreadMergedBytes() {
+		return
+	}
+	own := make([]byte, min(h.ownSize, len(h.contents)))
+	for _, written := range h.unsaved.writes {
+		copy(own[written.start:], h.contents[written.start:written.end])
+	}
+	h.contents, h.unsaved.keptSize = own, 0
 }
 
 // winsAfterTruncation is mayReplaceNewest after a mergeable truncation, if another client has saved.
 func (h *handle) winsAfterTruncation() bool {
+	h.dropMergedBytes()
 	eraseWrites := func(contents []byte) []byte {
 		erased := slices.Clone(contents)
 		for _, written := range h.edits.writes {
@@ -137,7 +153,7 @@ func (h *handle) winsAfterTruncation() bool {
 	}
 	isTruncationSaved := h.truncatedSaveCount == h.unsaved.saveCount &&
 		h.node.saves[len(h.node.saves)-1].lastRewrite > h.unsaved.saveCount
-	if h.getOnlyWrittenPrefixSize() > 0 && (isTruncationSaved || !hasData(h.unsaved.base)) {
+	if h.getOnlyWrittenPrefixSize() > 0 && (isTruncationSaved || !hasData(h.unsaved.base) || h.hasUnreadMergedBytes()) {
 		return true
 	}
 	return !hasData(eraseWrites(bytes.Repeat([]byte{1}, len(h.contents)))) || !hasData(eraseWrites(h.node.contents)) ||

@@ -45,8 +45,10 @@ type MergeOptions struct {
 
 // commitOrMerge publishes the changes of plan. The caller holds operationMu.
 func (w *Writer) commitOrMerge(ctx context.Context, plan *commitPlan) (*namespacepb.InodeState, error) {
-	if err := w.checkLateRewrite(ctx, plan); err != nil {
+	if isConflict, err := w.isLateConflict(ctx, plan); err != nil {
 		return nil, err
+	} else if isConflict {
+		return w.commitAsRewrite(ctx, plan, plan.save)
 	}
 	merge := plan.options.Merge
 	if merge != nil && merge.Refusal != nil && plan.options.LockedRanges == nil {

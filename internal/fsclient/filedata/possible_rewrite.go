@@ -23,6 +23,22 @@ func (w *Writer) MarkMergeableTruncation() {
 	w.history.truncatedID = w.version.ID
 }
 
+// RecordRead notes a read by the writer's program. One of a clean copy makes its next changes an update of those bytes.
+func (w *Writer) RecordRead() {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	if w.history.hasMergedBeforeWrites && !w.changes.isDirty {
+		w.hasReadBase.Store(true)
+	}
+}
+
+// RecordMinSize notes that a call has required size bytes, even if a merge had already made the file that long.
+func (w *Writer) RecordMinSize(size int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.history.ownSize = max(w.history.ownSize, size)
+}
+
 // isPossibleRewrite reports whether the save of plan must be sent as a partial update. The caller holds operationMu.
 func (w *Writer) isPossibleRewrite(plan *commitPlan) bool {
 	options := plan.options
@@ -63,7 +79,14 @@ func (w *Writer) commitAsRewrite(
 	ctx context.Context, plan *commitPlan, rewrite *namespacepb.Save,
 ) (*namespacepb.InodeState, error) {
 	written, _ := plan.options.Merge.ListWrittenRanges()
-	limit := plan.options.ExpectedID
+	limit, dropsMergedBytes := plan.options.ExpectedID, plan.hasUnreadMergedBytes()
+	if dropsMergedBytes {
+		// The truncation of an empty version makes no rewriter.
+		if refusal := plan.options.Merge.Refusal; refusal != nil || plan.history.truncatedID == 0 {
+			return nil, cmp.Or(refusal, ErrUndoesSave)
+		}
+		plan.dropMergedBytes()
+	}
 	for range maxMergeAttempts {
 		newest, err := w.readNewest(ctx, plan)
 		if err != nil {
@@ -81,6 +104,9 @@ func (w *Writer) commitAsRewrite(
 		}
 		plan.save = rewrite
 		state, err := plan.run(ctx)
+		if dropsMergedBytes {
+			plan.parentID = 0 // The new version does not have the bytes of the working copy.
+		}
 		if !isOvertaken(err) || plan.options.ExpectedID == limit {
 			return state, err
 		}
@@ -96,7 +122,8 @@ func (p *commitPlan) winsAsRewrite(newest Version, written RangeSet) bool {
 	case p.history.truncatedID != 0:
 		// A rewriter may set its size first. Its working copy must have no bytes of other writers.
 		isPresized := len(written) == 1 && written[0].Start == 0 &&
-			(p.parent.allocatedBytes == 0 || p.history.isTruncationSavedIn(p.parent, newest))
+			(p.parent.allocatedBytes == 0 || p.hasUnreadMergedBytes() ||
+				p.history.isTruncationSavedIn(p.parent, newest))
 		return isOverwritten || isPresized || len(written.ListGaps(0, p.size)) == 0
 	case p.parent.Size == 0: // Any first write sets last_rewrite.
 		return isOverwritten
@@ -105,20 +132,25 @@ func (p *commitPlan) winsAsRewrite(newest Version, written RangeSet) bool {
 	}
 }
 
-// checkLateRewrite fails with ErrUndoesSave if the writer has merged with others before its first write, and then
-// overwritten only the start of their bytes. It is a rewriter then, whose version would keep the rest of them.
-func (w *Writer) checkLateRewrite(ctx context.Context, plan *commitPlan) error {
-	if !plan.history.hasMergedBeforeWrites || plan.options.Merge == nil {
-		return nil
+// isLateConflict reports whether the writer has merged with others before its first write, and has then overwritten
+// their data without reading it. That is the conflict which its save would have had without the earlier merge.
+func (w *Writer) isLateConflict(ctx context.Context, plan *commitPlan) (bool, error) {
+	if !plan.hasUnreadMergedBytes() {
+		return false, nil
 	}
 	written, _ := plan.options.Merge.ListWrittenRanges()
-	if len(written) != 1 || written[0].Start != 0 {
-		return nil
+	return w.store.hasDataIn(ctx, plan.parent, written.Clip(0, min(plan.keepSize, plan.parent.Size)))
+}
+
+// hasUnreadMergedBytes reports whether all bytes of p.parent are those of other writers, which this one has not read.
+func (p *commitPlan) hasUnreadMergedBytes() bool {
+	return p.history.hasMergedBeforeWrites && p.options.Merge != nil && !p.hasReadBase
+}
+
+// dropMergedBytes makes p publish only the writer's own bytes and size.
+func (p *commitPlan) dropMergedBytes() {
+	p.keepSize, p.size, p.options.LockedRanges = 0, min(p.size, p.history.ownSize), nil
+	if count := len(p.extents); count > 0 {
+		p.size = max(p.size, p.extents[count-1].end())
 	}
-	for _, ranges := range []RangeSet{written, written.ListGaps(0, plan.keepSize)} {
-		if hasData, err := w.store.hasDataIn(ctx, plan.parent, ranges); err != nil || !hasData {
-			return err
-		}
-	}
-	return ErrUndoesSave
 }

@@ -84,8 +84,8 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 		}
 	}
 	saveTime := time.Now()
-	// Compaction adds unchanged bytes to the commit, which a merge would apply too.
-	w.uploadAndRewrite(ctx, options.LockedRanges == nil)
+	// Compaction adds unchanged bytes to the commit, which a merge would apply too, and dropMergedBytes would keep.
+	w.uploadAndRewrite(ctx, options.LockedRanges == nil && !w.history.hasMergedBeforeWrites)
 	if err := w.flushBuffers(ctx); err != nil {
 		return nil, err
 	}
@@ -138,8 +138,9 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	if plan.parentID != w.version.ID {
 		w.keepReplacedContentLocked()
 	}
-	w.history.hasMergedBeforeWrites = w.history.truncatedID != 0 && !w.history.hasWrite &&
-		(w.history.hasMergedBeforeWrites || plan.parentID != w.version.ID)
+	w.history.hasMergedBeforeWrites = (w.history.truncatedID != 0 || w.history.hasTruncatedEmptyVersion) &&
+		!w.history.hasWrite && (w.history.hasMergedBeforeWrites || plan.parentID != w.version.ID)
+	w.hasReadBase.Store(false)
 	w.recordSavedRangesLocked(plan.save)
 	defer plan.base.retain().release()
 	tail := w.resetWithTailLocked(successor, keepsBytes, plan.size)
@@ -184,8 +185,8 @@ type commitPlan struct {
 	save     *namespacepb.Save
 	history  writeHistory
 	isAppend bool
-	// isSizedFirst is changeSummary.isSizedFirst.
-	isSizedFirst bool
+	// isSizedFirst is changeSummary.isSizedFirst, and hasReadBase is Writer.hasReadBase.
+	isSizedFirst, hasReadBase bool
 	// preservesBase is set if the extents below base.Size change no byte.
 	preservesBase  bool
 	keepSize, size int64
@@ -223,6 +224,7 @@ func (w *Writer) planCommit(options SaveOptions) *commitPlan {
 		history:       w.history,
 		isAppend:      !w.changes.hasPositionalChange,
 		isSizedFirst:  w.changes.isSizedFirst,
+		hasReadBase:   w.hasReadBase.Load(),
 		preservesBase: !w.changes.overwritesBase,
 		keepSize:      w.content.keepSize,
 		size:          size,

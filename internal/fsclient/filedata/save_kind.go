@@ -27,8 +27,12 @@ type writeHistory struct {
 	truncatedID uint64
 	// hasWrite is set by any change but a truncation.
 	hasWrite bool
-	// hasMergedBeforeWrites is set from a merge of such a truncation without any write, until the next save of a write.
+	// hasTruncatedEmptyVersion is set by a truncation to 0 of a file that an earlier save has emptied.
+	hasTruncatedEmptyVersion bool
+	// hasMergedBeforeWrites is set from a merge of either truncation without any write, until the next save of a write.
 	hasMergedBeforeWrites bool
+	// ownSize is the size that the last truncation and the later changes give, without any merge.
+	ownSize int64
 	// wasNonempty is set if the file had data, and not only a hole, at first.
 	wasNonempty bool
 	// hadSize is also set for a hole. Only then savedRanges has the lowest ranges that were saved.

@@ -24,6 +24,8 @@ type Writer struct {
 	reservation *reservation
 	readAhead   readAhead
 	isUsed      atomic.Bool
+	// hasReadBase is set by RecordRead, until the next save.
+	hasReadBase atomic.Bool
 
 	// operationMu serializes mutations and saves, and is held across I/O.
 	operationMu sync.Mutex
@@ -224,6 +226,10 @@ func (w *Writer) Truncate(ctx context.Context, size int64) error {
 		return w.err
 	}
 	w.recordChangeLocked(size, math.MaxInt64, changePositional)
+	w.history.ownSize = size
+	if size == 0 && w.version.Size == 0 && w.version.ID != 0 && !w.history.isTruncator {
+		w.history.hasTruncatedEmptyVersion = true
+	}
 	if size <= w.content.size {
 		w.changes.truncatedSize, w.changes.isSizedFirst = size, !w.history.hasWrite
 		if size == 0 && w.content.size > 0 {
@@ -293,7 +299,9 @@ func (w *Writer) recordChangeLocked(offset, end int64, kind changeKind) {
 		w.detachLiveViewLocked()
 	}
 	w.isUsed.Store(true)
-	w.history.hasWrite = w.history.hasWrite || end != math.MaxInt64
+	if end != math.MaxInt64 {
+		w.history.hasWrite, w.history.ownSize = true, max(w.history.ownSize, end)
+	}
 	w.changes.isDirty, w.changes.isInHistory = true, false
 	w.changes.modifyTime = w.store.options.Clock.Now()
 	w.changes.overwritesBase = w.changes.overwritesBase || offset < w.version.Size
