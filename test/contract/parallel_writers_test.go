@@ -40,6 +40,8 @@ var parallelWriterCases = []func(fixture){
 	testRewriterThatSyncsBeforeItsWritesMixesNoVersions,
 	testRewriterThatSetsItsSizeFirstWins,
 	testTruncatorOfAnEmptiedFileMixesNoVersions,
+	testTruncatorOfANewFileMixesNoVersions,
+	testLockedOverwriteOfANewFileFollowsItsTruncation,
 	testRandomSequentialTruncatorsSaveWholeVersions,
 	testWriterOfAWholeHoleWinsAfterItsSync,
 	testLockedOverwriteOfAShortFileMerges,

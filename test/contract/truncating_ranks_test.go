@@ -153,6 +153,20 @@ func testTruncatorOfAnEmptiedFileMixesNoVersions(f fixture) {
 	require.Equal(f, "bb", f.loadSavedFile())
 }
 
+func testTruncatorOfANewFileMixesNoVersions(f fixture) {
+	creator := f.a.openFile(os.O_WRONLY | os.O_CREATE).truncateTo(0)
+	f.b.openFile(os.O_WRONLY).truncateTo(0).writeAt(0, "bb").closeFile()
+	creator.syncFile().writeAt(0, "a").requireFailedSave()
+	require.Equal(f, "bb", f.loadSavedFile())
+}
+
+func testLockedOverwriteOfANewFileFollowsItsTruncation(f fixture) {
+	creator := f.a.openFile(os.O_WRONLY | os.O_CREATE).truncateTo(0)
+	f.b.openFile(os.O_WRONLY).truncateTo(0).lockRange(0, 0).writeAt(0, "bb").closeFile()
+	creator.lockRange(0, 0).writeAt(0, "aa").closeFile()
+	require.Equal(f, "aa", f.loadSavedFile())
+}
+
 // Two machines truncate one version and write it in order. No call may fail, and the last save of a write must win.
 func testRandomSequentialTruncatorsSaveWholeVersions(f fixture) {
 	f.runRandomRounds(func(f fixture, random *rand.Rand, initial string) {

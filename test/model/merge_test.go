@@ -87,7 +87,7 @@ func (h *handle) writeContents(data []byte, offset, sequence int) {
 
 func (h *handle) truncateContents(size, sequence int) {
 	h.unsaved.saveCountAtLastEdit, h.ownSize = len(h.node.saves), size
-	if size == 0 && h.unsaved.baseSize == 0 && h.unsaved.saveCount > 0 && !h.isTruncator {
+	if size == 0 && h.unsaved.baseSize == 0 && !h.isTruncator {
 		h.hasTruncatedEmptyVersion = true
 	}
 	if size < len(h.contents) || size == 0 || size == len(h.contents) && size < len(h.node.contents) {

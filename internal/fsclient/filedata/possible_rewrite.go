@@ -139,7 +139,11 @@ func (w *Writer) isLateConflict(ctx context.Context, plan *commitPlan) (bool, er
 		return false, nil
 	}
 	written, _ := plan.options.Merge.ListWrittenRanges()
-	return w.store.hasDataIn(ctx, plan.parent, written.Clip(0, min(plan.keepSize, plan.parent.Size)))
+	keptSize := min(plan.keepSize, plan.parent.Size)
+	if plan.history.truncatedID == 0 && plan.options.LockedRanges != nil && written.Contains(0, keptSize) {
+		return false, nil // It cannot win as a rewriter, and need not, because it keeps no merged byte.
+	}
+	return w.store.hasDataIn(ctx, plan.parent, written.Clip(0, keptSize))
 }
 
 // hasUnreadMergedBytes reports whether all bytes of p.parent are those of other writers, which this one has not read.

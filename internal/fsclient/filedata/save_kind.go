@@ -27,7 +27,7 @@ type writeHistory struct {
 	truncatedID uint64
 	// hasWrite is set by any change but a truncation.
 	hasWrite bool
-	// hasTruncatedEmptyVersion is set by a truncation to 0 of a file that an earlier save has emptied.
+	// hasTruncatedEmptyVersion is set by a truncation to 0 of a file that was empty already.
 	hasTruncatedEmptyVersion bool
 	// hasMergedBeforeWrites is set from a merge of either truncation without any write, until the next save of a write.
 	hasMergedBeforeWrites bool

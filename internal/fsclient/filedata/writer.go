@@ -227,7 +227,7 @@ func (w *Writer) Truncate(ctx context.Context, size int64) error {
 	}
 	w.recordChangeLocked(size, math.MaxInt64, changePositional)
 	w.history.ownSize = size
-	if size == 0 && w.version.Size == 0 && w.version.ID != 0 && !w.history.isTruncator {
+	if size == 0 && w.version.Size == 0 && !w.history.isTruncator {
 		w.history.hasTruncatedEmptyVersion = true
 	}
 	if size <= w.content.size {
