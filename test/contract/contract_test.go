@@ -36,6 +36,7 @@ func TestContract(t *testing.T) {
 		testDisjointWritersMerge,
 		testRewritersThatSyncDoNotMerge,
 		testTruncationConflictsOnlyWithEarlierWrites,
+		testRewritersLastTruncationCutsEarlierWrites,
 		testLockedRangesMergeAcrossMachines,
 		testLockedRangesMergeAfterTruncation,
 		testManyLockedRangesMerge,
@@ -95,6 +96,16 @@ func testOverlappingWritersSaveWholeVersions(f fixture) {
 	require.Equal(f, ".22.", f.b.loadFile())
 	require.Equal(f, "11..", first.readAndClose())
 	require.Equal(f, "11..", f.b.loadFile())
+}
+
+func testRewritersLastTruncationCutsEarlierWrites(f fixture) {
+	f.a.saveFile("......")
+	rewriter := f.a.openFile(os.O_WRONLY).truncateTo(0).writeAt(0, "11")
+	updater := f.a.openFile(os.O_WRONLY).writeAt(4, "2")
+	rewriter.truncateTo(2)
+	updater.closeFile()
+	rewriter.closeFile()
+	require.Equal(f, "11", f.b.loadFile())
 }
 
 func testDisjointWritersMerge(f fixture) {

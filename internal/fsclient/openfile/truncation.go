@@ -96,8 +96,7 @@ func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 			w.writer.MarkMergeableTruncation()
 		}
 		// The call changes no byte of w, but it removes what other writers have added.
-		newest := toVersion(f.GetState())
-		if err == nil && size == previous.Size && size < newest.Size && previous.Base.ID < newest.ID {
+		if err == nil && size == previous.Size && size < toVersion(f.GetState()).Size {
 			w.writeSet.addTruncation(size, f.editSequence.Add(1))
 		}
 		return err
