@@ -29,6 +29,7 @@ func TestLockedMerges(t *testing.T) {
 		testLockUserInheritsNoRewrite,
 		testLockedSaveUndoesNoTruncationOfItsMount,
 		testLockedStoreUndoesNoWriteOfItsMount,
+		testHeaderUpdateMergesWithAppendsOfTwoMounts,
 	)
 }
 
@@ -60,6 +61,33 @@ func testLockedSaveUndoesNoTruncationOfItsMount(t *testing.T, f fixture) {
 	require.ErrorIs(t, writer.Close(), unix.EIO)
 	require.Equal(t, "..", loadFile(t, b))
 	require.Equal(t, "....AA..", loadUnpublishedRevision(t, f))
+}
+
+func testHeaderUpdateMergesWithAppendsOfTwoMounts(t *testing.T, f fixture) {
+	for _, name := range []string{"locked", "unlocked", "conflicting"} {
+		a, b := f.getPaths(name)
+		saveFile(t, a, "....")
+		writer, appender := openFile(t, a, os.O_RDWR), openFile(t, a, os.O_WRONLY|os.O_APPEND)
+		if name == "locked" {
+			require.NoError(t, setRangeLock(writer, unix.F_OFD_SETLKW, unix.F_WRLCK, 0, 2))
+		}
+		writeStringAt(t, writer, "HH", 0)
+		remote := openFile(t, b, os.O_WRONLY)
+		if name == "conflicting" {
+			writeStringAt(t, remote, "R", 1)
+		}
+		writeStringAt(t, remote, "b", 4)
+		require.NoError(t, remote.Close())
+		writeString(t, appender, "a")
+		require.NoError(t, appender.Close())
+		if name == "conflicting" {
+			require.ErrorIs(t, writer.Close(), unix.EIO)
+			require.Equal(t, ".R..ba", loadFile(t, b))
+		} else {
+			require.NoError(t, writer.Close(), name)
+			require.Equal(t, "HH..ba", loadFile(t, b), name)
+		}
+	}
 }
 
 func testLockedStoreUndoesNoWriteOfItsMount(t *testing.T, f fixture) {
