@@ -65,3 +65,6 @@ Stores to every page now win only over a truncation to 0, which kept those five 
 and history has their bytes (`possible_rewrite.go`). An overwrite in place does not count, because it may be the single store of another mapping.
 **Cost:** a true rewrite through a mapping fails beside another machine's update in place. A single store to a one-page file still replaces another machine's
 `O_TRUNC` rewrite, as the last of two whole versions. Test: `TestMappedMerges/StoreToEveryPageBesideAnotherMachine`.
+
+**Cost of the fix (rewrites-4).** A mapping that really rewrites all bytes makes the same calls as one store per page. Beside another mount's write in place its
+`msync` now fails, and without `msync` its bytes go silently into history. The fix stays, because those bytes were never confirmed and the other write was.

@@ -14,3 +14,5 @@
 - **Another mount's truncation** failed every writer but an appender or rewriter. A log whose base is its own save now merges onto a version that was only
   shortened, without a comparison, because its unsaved bytes lie past that end (`continuesShortenedLog`). A rewrite with data still fails it.
 - **Test.** `TestShortenedLog`.
+- **Cost of that merge.** A shell's `> file` on another mount saves an empty version at once, which looks like a rotation. A sequential writer without `O_TRUNC`
+  that has saved before then publishes a hole and its tail, as on a local disk, until the redirection's save replaces them. It got `EIO` before.

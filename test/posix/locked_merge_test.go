@@ -28,6 +28,7 @@ func TestLockedMerges(t *testing.T) {
 		testWritesOfAClosedLockUserConflictWithNothing,
 		testLockUserInheritsNoRewrite,
 		testLockedSaveUndoesNoTruncationOfItsMount,
+		testLockedSaveUndoesNoTruncationAboveTheSavedSize,
 		testLockedStoreUndoesNoWriteOfItsMount,
 		testHeaderUpdateMergesWithAppendsOfTwoMounts,
 	)
@@ -61,6 +62,17 @@ func testLockedSaveUndoesNoTruncationOfItsMount(t *testing.T, f fixture) {
 	require.ErrorIs(t, writer.Close(), unix.EIO)
 	require.Equal(t, "..", loadFile(t, b))
 	require.Equal(t, "....AA..", loadUnpublishedRevision(t, f))
+}
+
+func testLockedSaveUndoesNoTruncationAboveTheSavedSize(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "..")
+	writer := openFile(t, a, os.O_RDWR)
+	requireProcessLock(t, writer, unix.F_WRLCK, 0, 0)
+	writeStringAt(t, writer, "AA", 4)
+	require.NoError(t, os.Truncate(a, 4))
+	require.ErrorIs(t, writer.Close(), unix.EIO)
+	require.Equal(t, "..\x00\x00", loadFile(t, b))
 }
 
 func testHeaderUpdateMergesWithAppendsOfTwoMounts(t *testing.T, f fixture) {

@@ -28,7 +28,7 @@ var errDroppedResize = fmt.Errorf("the save would undo a change of the file's si
 func (w *workingCopy) checkDroppedResize(baseID uint64) error {
 	f := w.file
 	isDropped := evaluate(f, func() bool { return w.dropsResizeLocked(baseID) })
-	if !isDropped || w.findCoveringLocks() != nil { // findRefusal lets the shard merge locked ranges.
+	if !isDropped || w.findCoveringLocks() != nil && !w.hasTruncatedWrites(baseID) { // See findRefusal.
 		return nil
 	}
 	f.mu.Lock()
@@ -37,6 +37,17 @@ func (w *workingCopy) checkDroppedResize(baseID uint64) error {
 	f.table.logger.Error("changes to a file cannot be saved",
 		"inode", f.number, "name", f.getEntry().name, "error", w.failure)
 	return w.failure
+}
+
+// hasTruncatedWrites reports whether its mount has saved a truncation after the version baseID that cuts earlier,
+// unsaved writes of w. A merge of locked ranges would bring those back. The caller holds w.mu.
+func (w *workingCopy) hasTruncatedWrites(baseID uint64) bool {
+	f, changedEnd := w.file, w.writer.ListChangedRanges().GetEnd()
+	cutsWrites := func(save localSave) bool {
+		truncations := save.writeSet.truncations
+		return save.id > baseID && save.writeSet.truncatesWritesOf(w.writeSet) && truncations[0].offset < changedEnd
+	}
+	return evaluate(f, func() bool { return slices.ContainsFunc(f.saves, cutsWrites) })
 }
 
 func (w *workingCopy) dropsResizeLocked(baseID uint64) bool {
