@@ -57,7 +57,7 @@ version (`possible_rewrite.go`). `O_TRUNC` keeps its rule.
   version's tail. A first fix gave `EIO` if such a tail remained. It missed a rewriter that covered all merged bytes and then merged with the rest, and failed
   programs that had worked. Now any write over merged data that the writer has not read is the conflict that it would have had (`isLateConflict`), and the
   save that wins drops the merged bytes. After a read it is an update, as in data sieving. A writer that truncates a version which is already empty is no rewriter, so it
-  gets `EIO`, as it did before ranks merged. Keeping the working copy on its old base was rejected: a clean copy must have the bytes of its base.
+  gets `EIO` if it would keep a tail. Keeping the working copy on its old base was rejected: a clean copy must have the bytes of its base.
   A rewriter that set its size first failed at an `fsync` halfway, and now wins. `RandomSequentialTruncatorsSaveWholeVersions` checks the final file.
 - **Tests.** `TestRanksWriteAnExistingFile/ompio/*`, `TestTruncatingRanksMatchModel`, and the cases of `test/contract/truncating_ranks_test.go`.
 
@@ -71,7 +71,7 @@ No `pwrite` may fail, because the calls are the beginning of two complete rewrit
   A version would have to store its written ranges, which is a new format. Keeping all old bytes in its holes would undo the truncation.
 
 Rank 0 now gives `EIO` instead of discarding those saves, unless it has written every byte of its version. A job that calls `MPI_File_sync` fails then.
-ROMIO drops the error of `close`. `TestRanksWriteAnExistingFile/romio321/raw+truncate` expects the failure.
+ROMIO drops the error of `close`. `TestRanksWriteAnExistingFile/romio321/raw+truncate+barrier` expects the failure.
 
 ## A hang of the test
 

@@ -263,9 +263,14 @@ type rewriteCell struct {
 	isSparse, syncs bool
 }
 
+// savesHoles reports whether a writer of the cell saves a version that it has not written entirely.
+func (cell rewriteCell) savesHoles() bool {
+	return cell.isSparse || cell.syncs && (cell.styles[0].isBackward || cell.styles[1].isBackward)
+}
+
 // runRewriters interleaves two writers on two machines. A rewriter's save must publish exactly its own bytes. Any other
 // save must fail and change nothing, or keep each chunk of the newest version that it has not written itself.
-// checkTruncatorSave has the rule for ftruncate, unless the other writer uses O_TRUNC.
+// checkTruncatorSave has the rule for ftruncate if a save has holes, unless the other writer uses O_TRUNC.
 func (f fixture) runRewriters(random *rand.Rand, cell rewriteCell) {
 	f.a.saveSparseFile(cell.initial)
 	plans := [][]func(){f.planCellWriter(cell, 0, f.a), f.planCellWriter(cell, 1, f.b)}
@@ -315,7 +320,7 @@ func (f fixture) planCellWriter(cell rewriteCell, index int, machine actor) (ste
 			recordBase()
 			w.opened.truncateTo(0)
 			w.hasTruncated = w.baseSize > 0
-			w.mayBeRank = w.hasTruncated && cell.styles[1-index].truncation != "O_TRUNC"
+			w.mayBeRank = w.hasTruncated && cell.styles[1-index].truncation != "O_TRUNC" && cell.savesHoles()
 		})
 	}
 	chunkIndexes := []int{0, 1, 2, 3}

@@ -186,6 +186,9 @@ func testRandomSequentialTruncatorsSaveWholeVersions(f fixture) {
 					addSave(func() { writer.syncFile() })
 				}
 			}
+			if random.IntN(3) == 0 { // A lock saves the truncation too.
+				plans[index] = append(plans[index], func() { writer.lockRange(int64(index), 1) })
+			}
 			addRandomSync()
 			if random.IntN(3) == 0 {
 				plans[index] = append(plans[index], func() { writer.truncateTo(int64(len(contents))) })

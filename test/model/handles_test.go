@@ -113,8 +113,8 @@ func (r *modelRun) saveContents(h *handle) errnos {
 		saved.isOverwrite = h.isRewriter && !isPartial && !saved.isFill && comparedMergeCount == r.comparedMergeCount
 		saved.hasExactSize = h.hasExactSize()
 		h.hasReadBase = false
-		h.hasMergedBeforeWrites = (h.hasMergeableTruncation || h.hasTruncatedEmptyVersion) && len(h.edits.writes) == 0 &&
-			(h.hasMergedBeforeWrites || hasMissedOtherClient && saved.undoneCount == 0)
+		h.hasMergedBeforeWrites = (h.hasMergeableTruncation || h.hasTruncatedEmptyVersion) &&
+			len(h.edits.writes) == 0 && (h.hasMergedBeforeWrites || hasMissedOtherClient && saved.undoneCount == 0)
 		file.addSave(saved, h.contents)
 		h.moveToNewestVersion()
 	}

@@ -123,7 +123,12 @@ func (h *handle) hasUnreadMergedBytes() bool { return h.hasMergedBeforeWrites &&
 
 // isLateConflict reports whether h has merged before its first write, and then overwritten that data without a read.
 func (h *handle) isLateConflict() bool {
-	kept := h.unsaved.base[:h.unsaved.keptSize]
+	kept, prefixSize := h.unsaved.base[:h.unsaved.keptSize], h.getOnlyWrittenPrefixSize()
+	keepsTail := prefixSize > 0 && h.unsaved.keptSize == h.unsaved.baseSize && !h.hasExactSize() &&
+		hasData(sliceBytes(h.node.contents, prefixSize, len(h.node.contents)))
+	if !h.hasMergeableTruncation && !keepsTail {
+		return false
+	}
 	return h.hasUnreadMergedBytes() && slices.ContainsFunc(h.edits.writes, func(written edit) bool {
 		return hasData(sliceBytes(kept, written.start, written.end-written.start))
 	})

@@ -125,7 +125,7 @@ func TestRanksWriteAnExistingFile(t *testing.T) {
 		runJobTest(t, cluster, components[0], workload, requireRightFile(outputBytes))
 	}
 	// ROMIO truncates only in rank 0.
-	runJobTest(t, cluster, components[1], "raw+truncate", func(j job) {
+	runJobTest(t, cluster, components[1], "raw+truncate+barrier", func(j job) {
 		j.saveOldFile(outputBytes)
 		require.NoError(j, j.writeFile())
 		knownbug.ExpectFailure(j.T, "mpi-existing-file", j.checkFile() != nil,

@@ -81,7 +81,6 @@ func (w *Writer) commitAsRewrite(
 	written, _ := plan.options.Merge.ListWrittenRanges()
 	limit, dropsMergedBytes := plan.options.ExpectedID, plan.hasUnreadMergedBytes()
 	if dropsMergedBytes {
-		// The truncation of an empty version makes no rewriter.
 		if refusal := plan.options.Merge.Refusal; refusal != nil || plan.history.truncatedID == 0 {
 			return nil, cmp.Or(refusal, ErrUndoesSave)
 		}
@@ -139,11 +138,19 @@ func (w *Writer) isLateConflict(ctx context.Context, plan *commitPlan) (bool, er
 		return false, nil
 	}
 	written, _ := plan.options.Merge.ListWrittenRanges()
-	keptSize := min(plan.keepSize, plan.parent.Size)
-	if plan.history.truncatedID == 0 && plan.options.LockedRanges != nil && written.Contains(0, keptSize) {
-		return false, nil // It cannot win as a rewriter, and need not, because it keeps no merged byte.
+	isOverlap, err := w.store.hasDataIn(ctx, plan.parent, written.Clip(0, min(plan.keepSize, plan.parent.Size)))
+	if err != nil || !isOverlap || plan.history.truncatedID != 0 {
+		return isOverlap, err
 	}
-	return w.store.hasDataIn(ctx, plan.parent, written.Clip(0, keptSize))
+	// The truncation of an empty version makes no rewriter, so its writer fails, but only if it would keep a tail.
+	if len(written) != 1 || written[0].Start != 0 || plan.setsSize() {
+		return false, nil
+	}
+	newest, err := w.readNewest(ctx, plan)
+	if err != nil {
+		return false, err
+	}
+	return w.store.hasDataIn(ctx, newest, written.ListGaps(0, newest.Size))
 }
 
 // hasUnreadMergedBytes reports whether all bytes of p.parent are those of other writers, which this one has not read.

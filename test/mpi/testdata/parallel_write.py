@@ -33,7 +33,8 @@ def write_raw_file(world: MPI.Intracomm, path: str, options: list[str]) -> None:
         write_row(index * row.nbytes, row)
         if "sync" in options:
             file.Sync()
-    world.Barrier()
+    if "barrier" in options:
+        world.Barrier()
     file.Close()
 
 
