@@ -59,12 +59,6 @@ Tests: `TestMappedMerges/StoreToEveryPageIsNoRewrite` and `StoreOfUnchangedValue
 **Failed attempt.** The same rule between machines made a mapping that covers its file lose to another machine's earlier rewrite. That broke five
 tests of "the last rewrite wins", two of them for a mapping without a descriptor, where no call can report the error.
 
-## Between machines
-
-Stores to every page now win only over a truncation to 0, which kept those five tests. Beside any other save that they cannot merge with, they give `EIO`,
-and history has their bytes (`possible_rewrite.go`). An overwrite in place does not count, because it may be the single store of another mapping.
-**Cost:** a true rewrite through a mapping fails beside another machine's update in place. A single store to a one-page file still replaces another machine's
-`O_TRUNC` rewrite, as the last of two whole versions. Test: `TestMappedMerges/StoreToEveryPageBesideAnotherMachine`.
-
-**Cost of the fix (rewrites-4).** A mapping that really rewrites all bytes makes the same calls as one store per page. Beside another mount's write in place its
-`msync` now fails, and without `msync` its bytes go silently into history. The fix stays, because those bytes were never confirmed and the other write was.
+**Second failed attempt (open).** Stores to every page won only over a truncation to 0, and gave `EIO` beside any other save. A mapping that really rewrites all bytes
+makes the same calls, so without `msync` it went silently into history beside an earlier write in place (`MappingOfLivingProcessIsTheLastSave`), and the second of two
+mapped rewriters failed. It was undone. Between machines a store to every page still wins (`StoreToEveryPageBesideAnotherMachine`, expected to fail).

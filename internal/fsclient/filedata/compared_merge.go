@@ -65,7 +65,7 @@ func (w *Writer) commitOrMerge(ctx context.Context, plan *commitPlan) (*namespac
 		}
 	}
 	save := plan.save
-	if w.isPossibleRewrite(plan) {
+	if plan.isPossibleRewrite() {
 		plan.save = toPartialUpdate(save)
 	}
 	state, err := plan.run(ctx)

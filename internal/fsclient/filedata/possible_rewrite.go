@@ -7,10 +7,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// Two kinds of writers make the calls of a rewriter, but may have changed only a part of the file:
-//
-//   - Each rank of a parallel job truncates the same version to 0 through its descriptor, and writes its own ranges.
-//   - One store to each page of a mapping writes all bytes back.
+// Each rank of a parallel job truncates the same version to 0 through its descriptor, and writes its own ranges. The
+// ranks make the calls of rewriters, but have changed only parts of the file.
 //
 // Their saves are sent as partial updates, which the shard merges or refuses. A truncation that is saved that way sets
 // last_rewrite but not last_overwrite, which lets the other ranks merge into it (F2).
@@ -39,14 +37,9 @@ func (w *Writer) RecordMinSize(size int64) {
 	w.history.ownSize = max(w.history.ownSize, size)
 }
 
-// isPossibleRewrite reports whether the save of plan must be sent as a partial update. The caller holds operationMu.
-func (w *Writer) isPossibleRewrite(plan *commitPlan) bool {
-	options := plan.options
-	if plan.history.truncatedID != 0 {
-		return options.Merge != nil || options.IsConditional
-	}
-	return w.hasMappedStores && !plan.history.isTruncator && options.Merge != nil && options.LockedRanges == nil &&
-		(plan.history.isRewriter || plan.save.WrittenPrefixSize > 0)
+// isPossibleRewrite reports whether p must be sent as a partial update.
+func (p *commitPlan) isPossibleRewrite() bool {
+	return p.history.truncatedID != 0 && (p.options.Merge != nil || p.options.IsConditional)
 }
 
 // toPartialUpdate returns a copy of save that replaces no version of another client.
@@ -92,9 +85,6 @@ func (w *Writer) commitAsRewrite(
 			return nil, err
 		}
 		if !plan.winsAsRewrite(newest, written) {
-			if plan.history.truncatedID == 0 {
-				return nil, ErrUndoesSave
-			}
 			// A sparse rewrite discards nothing if it overwrites all data of newest.
 			if hasData, err := w.store.hasDataIn(ctx, newest, written.ListGaps(0, newest.Size)); err != nil || hasData {
 				return nil, cmp.Or(err, ErrUndoesSave)
@@ -116,19 +106,10 @@ func (w *Writer) commitAsRewrite(
 
 // winsAsRewrite reports whether p, a possible rewrite with the ranges written, replaces newest and any later version.
 func (p *commitPlan) winsAsRewrite(newest Version, written RangeSet) bool {
-	isOverwritten := newest.record.GetLastOverwrite() > p.parent.ID
-	switch {
-	case p.history.truncatedID != 0:
-		// A rewriter may set its size first. Its working copy must have no bytes of other writers.
-		isPresized := len(written) == 1 && written[0].Start == 0 &&
-			(p.parent.allocatedBytes == 0 || p.hasUnreadMergedBytes() ||
-				p.history.isTruncationSavedIn(p.parent, newest))
-		return isOverwritten || isPresized || len(written.ListGaps(0, p.size)) == 0
-	case p.parent.Size == 0: // Any first write sets last_rewrite.
-		return isOverwritten
-	default: // An overwrite in place may be the single store of another mapping.
-		return newest.hasRewriteAfter(p.parent)
-	}
+	// A rewriter may set its size first. Its working copy must have no bytes of other writers.
+	isPresized := len(written) == 1 && written[0].Start == 0 &&
+		(p.parent.allocatedBytes == 0 || p.hasUnreadMergedBytes() || p.history.isTruncationSavedIn(p.parent, newest))
+	return newest.record.GetLastOverwrite() > p.parent.ID || isPresized || len(written.ListGaps(0, p.size)) == 0
 }
 
 // isLateConflict reports whether the writer has merged with others before its first write, and has then overwritten
