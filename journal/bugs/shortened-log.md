@@ -11,8 +11,7 @@
 - **Rejected.** Merging without that first save would silently undo the truncation of a new file, all of whose bytes are unsaved.
 - **Still an error.** An unsaved rewrite of a nonempty version is no log: applying the truncation would publish a rewrite with a hole, and ignoring it would drop it.
   A shell's `>` saves its truncation at once, so it is not affected.
-- **Another mount's truncation** failed every writer but an appender or rewriter. A log whose base is its own save now merges onto a version that was only
-  shortened, without a comparison, because its unsaved bytes lie past that end (`continuesShortenedLog`). A rewrite with data still fails it.
-- **Test.** `TestShortenedLog`.
-- **Cost of that merge.** A shell's `> file` on another mount saves an empty version at once, which looks like a rotation. A sequential writer without `O_TRUNC`
-  that has saved before then publishes a hole and its tail, as on a local disk, until the redirection's save replaces them. It got `EIO` before.
+- **Another mount's truncation (open)** fails every writer but an appender or rewriter. **Failed attempt:** a log whose base was its own save merged onto a version
+  that was only shortened. But a shell's `> file` saves an empty version at once, which looks like a rotation. Any sequential writer that had saved before then
+  published zeros and its tail with no error, until the redirection's save. It was undone.
+- **Test.** `TestShortenedLog`, with an expected failure for another mount.

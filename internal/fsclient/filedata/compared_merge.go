@@ -39,8 +39,6 @@ type MergeOptions struct {
 	ListWrittenRanges func() (written RangeSet, isComplete bool)
 	// Refusal, if not nil, is the error of a save that does not merge, even if the shard would accept it.
 	Refusal error
-	// IsLog states that the writer has saved its base itself, and has since continued at the end of its last write.
-	IsLog bool
 }
 
 // commitOrMerge publishes the changes of plan. The caller holds operationMu.
@@ -149,30 +147,19 @@ func (w *Writer) attemptMerge(
 	for _, next := range merged.extents {
 		unsaved.Add(next.offset, next.end())
 	}
-	if !plan.continuesShortenedLog(newest, unsaved) {
-		changed := UniteRanges(written.Clip(0, plan.size), unsaved)
-		hasUnsavedTruncation := own.parent.Size > 0 && own.parent.ID == own.history.truncatedID
-		if hasUnsavedTruncation || !own.canMergeSizes(newest, changed.GetEnd()) ||
-			own.competesWithMissedSave(newest, changed) {
-			return nil, ErrUndoesSave
-		}
-		changed.Add(merged.keepSize, newest.Size)
-		if err := w.store.checkUnchanged(ctx, own, newest, changed); err != nil {
-			return nil, err
-		}
+	changed := UniteRanges(written.Clip(0, plan.size), unsaved)
+	hasUnsavedTruncation := own.parent.Size > 0 && own.parent.ID == own.history.truncatedID
+	if hasUnsavedTruncation || !own.canMergeSizes(newest, changed.GetEnd()) ||
+		own.competesWithMissedSave(newest, changed) {
+		return nil, ErrUndoesSave
+	}
+	changed.Add(merged.keepSize, newest.Size)
+	if err := w.store.checkUnchanged(ctx, own, newest, changed); err != nil {
+		return nil, err
 	}
 	state, err := merged.run(ctx)
 	plan.parentID, plan.discardedID = merged.parentID, 0
 	return state, err
-}
-
-// continuesShortenedLog reports whether p extends a log by the ranges unsaved, and another writer has truncated that
-// log without rewriting it. The truncated bytes then become a hole, as on a local disk.
-func (p *commitPlan) continuesShortenedLog(newest Version, unsaved RangeSet) bool {
-	isOnlyShortened := newest.Size == 0 ||
-		newest.HasNoRewriteAfter(p.parent) && newest.record.GetLastOverwrite() <= p.parent.ID
-	return p.options.Merge.IsLog && !p.history.isRewriter && p.size > p.parent.Size && !p.setsSize() &&
-		newest.Size < p.parent.Size && isOnlyShortened && len(unsaved.Clip(0, newest.Size)) == 0
 }
 
 // checkUnchanged fails with ErrUndoesSave unless newest has the bytes of plan.parent in ranges.
