@@ -2,19 +2,20 @@
 
 An independent model listed 193 bugs, limits and flaky tests of release 0.6.0, as K1 to K193. The project's known issues omitted 125 of them.
 Another model decided each for release 0.6.1, **by reading** the manual, this journal, the names of tests and a little code. It reran nothing.
+Later fixes have updated their rows.
 
 | Decision | Entries | Meaning |
 | --- | --: | --- |
-| Fixed | 17 | A test or a journal entry records the fix |
-| Partly fixed | 8 | The remainder is in the [known issues](../README.md#known-issues) |
-| Open | 105 | It breaks a promise, and no fix is on record. The known issues have it, and say if it lacks a test |
+| Fixed | 27 | A test or a journal entry records the fix |
+| Partly fixed | 20 | The remainder is in the [known issues](../README.md#known-issues) |
+| Open | 83 | It breaks a promise, and no fix is on record. The known issues have it, and say if it lacks a test |
 | No promise | 63 | It breaks no promise, for the given reason |
 
 A caveat in the manual does not by itself close an entry: a wrong answer or a loss of confirmed data stays open.
 
 | Id | Subject | Decision | Evidence or reason |
 | --- | --- | --- | --- |
-| K1 | MPI ranks overwrite an existing file, and only one mount's writes remain | Partly fixed | Disjoint updates merge. Ranks that truncate to 0 still lose writes: [mpi-existing-file](bugs/mpi-existing-file.md) |
+| K1 | MPI ranks overwrite an existing file, and only one mount's writes remain | Partly fixed | Disjoint updates merge, and so do ranks that each truncate to 0. ROMIO truncates in one rank, and still loses writes: [mpi-existing-file](bugs/mpi-existing-file.md) |
 | K2 | A mapping that stores to every page undoes another write | Partly fixed | `StoreToEveryPageIsNoRewrite` on one mount. Open between machines: [mount-29](bugs/mount-29-page-undoes-disjoint-write.md) |
 | K3 | K2 on one mount, for an open from before its directory became shared | Fixed | The same rule as K2, without a test of its own |
 | K4 | A forked child's `close` saves no stores | Open | [leases-5](bugs/leases-5-child-close-saves-no-stores.md) |
@@ -42,7 +43,7 @@ A caveat in the manual does not by itself close an entry: a wrong answer or a lo
 | K33, K61 | An open, or a lock's next holder, misses a mapping's late save | Open | [open-misses-slow-mapping-save](bugs/open-misses-slow-mapping-save.md), [locks-5](bugs/locks-5-lock-ends-before-save-in-successor.md) |
 | K34 | Outdated metadata nodes, or a restore drill, take clients | Open | [storage-nodes-as-witnesses](storage-nodes-as-witnesses.md), [restore-drill-takes-storage-node](bugs/restore-drill-takes-storage-node.md) |
 | K35, K126 | `declare-lost` loses versions or quotas, or needs new data directories | No promise | A majority of disks is lost, and `fsck` names the files |
-| K36 | A torn copy counts as present after an index rebuild | Open | [library-review](library-review.md) |
+| K36 | A torn copy counts as present after an index rebuild | Fixed | [journal-6](bugs/journal-6-rebuild-counts-torn-copy.md), confirmed on a cluster |
 | K37 | A storage node fails in a save's last second | No promise | It is one of the two tolerated losses |
 | K38 | GC collects an open version outside its client's scope | Open | [open-file-outside-scope](bugs/open-file-outside-scope.md) |
 | K39 | A mirror loses a snapshot's record and its confirmation | Open | [missing-mirror-record](bugs/missing-mirror-record.md) |
@@ -92,10 +93,10 @@ A caveat in the manual does not by itself close an entry: a wrong answer or a lo
 | K105 | `test -w` succeeds on a read-only mount | Open | [access-through-writable-bind](bugs/access-through-writable-bind.md) |
 | K106 | A truncation blocks beside a killed mapper | Partly fixed | It now ends with `EIO`: [truncation-beside-killed-mapper](bugs/truncation-beside-killed-mapper.md) |
 | K107 | A mount is killed with its watchdog | Open | [disks-8](bugs/disks-8-killed-with-watchdog.md) |
-| K108, K109 | Sibling opens stall each other | Open | [one-inode-one-byte-sequence](one-inode-one-byte-sequence.md) |
+| K108, K109 | Sibling opens stall each other | Partly fixed | [sibling-write-delay](bugs/sibling-write-delay.md), [one-inode-one-byte-sequence](one-inode-one-byte-sequence.md) |
 | K111 | A mount exceeds its memory limit | Open | [late-memory-limit](bugs/late-memory-limit.md) |
-| K112, K113 | A storage node does not start on a full disk | Open | [full-disk-upgrade](bugs/full-disk-upgrade.md), [probes-5](bugs/probes-5-interrupted-start-on-full-disk.md) |
-| K114, K115 | `declare-lost` fails after a split or a change of addresses | Open | Partly fixed: [lost-splits](bugs/lost-splits.md), [commands-3](bugs/commands-3-misleading-declarations.md) |
+| K112, K113 | A storage node does not start on a full disk | Partly fixed | Open: [full-disk-upgrade](bugs/full-disk-upgrade.md). Fixed: [probes-5](bugs/probes-5-interrupted-start-on-full-disk.md) |
+| K114, K115 | `declare-lost` fails after a split or a change of addresses | Partly fixed | [lost-splits](bugs/lost-splits.md), [commands-3](bugs/commands-3-misleading-declarations.md) |
 | K116, K117 | A kill or panic of a mount process loses unsaved writes | No promise | Only saved writes are durable |
 | K118 | A killed mount might not exit | No promise | Not reproduced, and the watchdog ends that wait: [path-in-evicted-mapping](bugs/path-in-evicted-mapping.md) |
 | K119, K120 | A lookup, truncation or exit waits out an outage | Open | By reading: [appends-7](bugs/appends-7-reader-open-in-outage.md), [traces-2](bugs/traces-2-hold-under-file-mutex.md) |
