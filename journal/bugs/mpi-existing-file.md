@@ -61,6 +61,10 @@ version (`possible_rewrite.go`). `O_TRUNC` keeps its rule.
   A rewriter that set its size first failed at an `fsync` halfway, and now wins. `RandomSequentialTruncatorsSaveWholeVersions` checks the final file.
 - **Tests.** `TestRanksWriteAnExistingFile/ompio/*`, `TestTruncatingRanksMatchModel`, and the cases of `test/contract/truncating_ranks_test.go`.
 
+**Open (last3-1),** found by an independent model in 12 of 12 cases: a sequential rewriter that sets its size, and saves or locks before its first write, gets `EIO` if another
+machine has patched or extended the file. It won before. Its unwritten tail counts as a hole, as that of ROMIO's rank 0 must. No fix was tried.
+`PresizedRewriterWinsOverAnUpdate` expects the failure.
+
 ## Only rank 0 truncates (open)
 
 With ROMIO the other ranks edit the old version, and the truncation must stay unsaved until its writer's `close`, or a reader would see an empty file.

@@ -26,3 +26,5 @@ This list is from reading the code. `declare-lost` raises the inode counters, so
 | A mount's or a program's handles | The restored cluster refuses that process |
 | A disk cache | It names blocks by hash |
 | Audit records | Not changed: only their times tell two files with one number apart |
+- **Regression (last3-2),** found by an independent model: a file that the resume leaves alone still counted as the match of its path, so an incomplete receipt became
+  complete. The unmatched paths now stay. `TestResumedErasureStaysIncompleteForAPathThatMatchedNothing` shows it.

@@ -39,6 +39,7 @@ var parallelWriterCases = []func(fixture){
 	testRanksThatSetTheSizeFirstMerge,
 	testRewriterThatSyncsBeforeItsWritesMixesNoVersions,
 	testRewriterThatSetsItsSizeFirstWins,
+	testPresizedRewriterWinsOverAnUpdate,
 	testTruncatorOfAnEmptiedFileMixesNoVersions,
 	testTruncatorOfANewFileMixesNoVersions,
 	testLockedOverwriteOfANewFileFollowsItsTruncation,

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // These cases check parallel writers that each call ftruncate before any of them writes, as MPI_File_set_size does.
@@ -211,6 +212,16 @@ func testRandomSequentialTruncatorsSaveWholeVersions(f fixture) {
 		}
 		require.Equal(f, expected, f.loadSavedFile())
 	})
+}
+
+func testPresizedRewriterWinsOverAnUpdate(f fixture) {
+	f.a.saveFile("0000")
+	rewriter := f.a.openFile(os.O_WRONLY).truncateTo(0).truncateTo(2)
+	f.b.openFile(os.O_WRONLY).writeAt(0, "b").closeFile()
+	failure := f.a.execute(call{Operation: "close", FileID: rewriter.id}).Error
+	expected := map[bool]string{true: "\x00\x00", false: "b000"}[failure == ""]
+	require.Equal(f, expected, f.loadSavedFile())
+	knownbug.ExpectFailure(f, "last3-1", failure != "", "the rewriter's save fails")
 }
 
 func testRewriterThatSetsItsSizeFirstWins(f fixture) {

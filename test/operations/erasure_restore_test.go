@@ -103,3 +103,17 @@ func TestResumedErasureKeepsFileThatHadItsPathOnlyInTheBackup(t *testing.T) {
 	require.Empty(t, f.runErase(0, "--resume", f.receiptPath).Files)
 	require.Equal(t, movedInode, f.getInode(f.erasedPath))
 }
+
+func TestResumedErasureStaysIncompleteForAPathThatMatchedNothing(t *testing.T) {
+	const incompleteExitCode = 10
+	f, ctx := newErasureFixture(startMirrorFixture(t)), t.Context()
+	require.NoError(t, f.files.WriteFile(ctx, f.erasedPath, nil, 0o644))
+	backupPath, backupID := f.createBackup()
+	f.RequireCommand("backup", "release", backupID)
+	require.NoError(t, f.files.Remove(ctx, f.erasedPath))
+	f.collectGarbage("--retention", "0s")
+	require.Len(t, f.runErase(incompleteExitCode, f.erasedPath, "--receipt", f.receiptPath).UnmatchedPaths, 1)
+
+	f.restoreAndReleaseBackup(backupPath, backupID)
+	require.Len(t, f.runErase(incompleteExitCode, "--resume", f.receiptPath).UnmatchedPaths, 1)
+}

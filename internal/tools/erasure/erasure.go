@@ -93,11 +93,13 @@ func Resume(ctx context.Context, tree *treeclient.Client, receipt *Receipt, opti
 	// A restored cluster reuses the inode numbers that its backup lacks, so a path or hash must confirm each.
 	receipt.FormerFiles, receipt.Files = append(receipt.FormerFiles, receipt.Files...), []File{}
 	receipt.RestoreID = record.ReplacedClusterId
+	unmatchedPaths := slices.Clone(receipt.UnmatchedPaths)
 	e, err := newErasure(ctx, tree, receipt, options, receipt.StartTime.UnixNano())
 	// A file that the receipt never listed had left the path, and its history, before the erasure began.
 	receipt.Files = slices.DeleteFunc(receipt.Files, func(found File) bool {
 		return !slices.ContainsFunc(receipt.FormerFiles, func(listed File) bool { return listed.Inode == found.Inode })
 	})
+	receipt.UnmatchedPaths = unmatchedPaths // Such a file is not erased, so it matches no path.
 	if len(receipt.Files) > 0 {
 		receipt.NamedUntil = time.Time{} // The backup has brought names back.
 	}
