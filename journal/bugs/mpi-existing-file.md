@@ -62,7 +62,9 @@ version (`possible_rewrite.go`). `O_TRUNC` keeps its rule.
 - **Tests.** `TestRanksWriteAnExistingFile/ompio/*`, `TestTruncatingRanksMatchModel`, and the cases of `test/contract/truncating_ranks_test.go`.
 
 **Open (last3-1),** found by an independent model in 12 of 12 cases: a sequential rewriter that sets its size, and saves or locks before its first write, gets `EIO` if another
-machine has patched or extended the file. It won before. Its unwritten tail counts as a hole, as that of ROMIO's rank 0 must. No fix was tried.
+machine has patched or extended the file. It won before. Its unwritten tail counts as a hole, as that of ROMIO's rank 0 must. So does its
+second partial `fsync` beside another rewriter (last3-3). No fix was tried. `winsAsRewrite` could accept any prefix whose working copy has no other writer's data, which
+`hasDataIn` can tell. A rank 0 that has written only a prefix would then discard the other ranks' saves again, even in a job that syncs.
 `PresizedRewriterWinsOverAnUpdate` expects the failure.
 
 ## Only rank 0 truncates (open)
