@@ -95,7 +95,8 @@ func TestG4NewLeaderContinuesTheTimerOfAnIdleSession(t *testing.T) {
 			c.stopNode[index]()
 			break
 		}
-		require.True(t, fserr.Is(err, fserr.NotLeader), "%v", err)
+		// Unlike controlclient.Call, this call does not retry after a lost connection or a change of leader.
+		require.True(t, fserr.Is(err, fserr.NotLeader) || fserr.Is(err, fserr.Unavailable), "%v", err)
 	}
 	waitForStatus(func(status *controlpb.Status) bool { return status.SessionCount < 3 })
 	_, err := controlclient.Call(ctx, c.admin, controlpb.RenewSession, renewals[1])

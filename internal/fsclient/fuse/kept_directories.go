@@ -19,6 +19,9 @@ type keptDirectory struct {
 	files map[ids.Inode]bool
 	// offerCount is the number of accepted offers in progress.
 	offerCount int
+	// retryingThreads may be repeating an open that this process has refused. The kernel can forget all nodes of that
+	// file between two LOOKUPs of the repetition, and the successor would refuse the open again.
+	retryingThreads []threadID
 }
 
 // findKeptDirectories runs while the reading of requests is paused, after fs.kept is set.
@@ -86,7 +89,9 @@ func (n *kernelNode) mayHaveUpdateOpen() bool {
 
 // admitToDirectoryLocked reports whether this process keeps the directory number. If so, the caller must call finish,
 // under kept.mu, with the file that has got a node, or 0.
-func (fs *fileSystem) admitToDirectoryLocked(kept *keptFiles, number ids.Inode) (finish func(ids.Inode), isKept bool) {
+func (fs *fileSystem) admitToDirectoryLocked(
+	kept *keptFiles, number ids.Inode, thread threadID,
+) (finish func(ids.Inode), isKept bool) {
 	directory := kept.directories[number]
 	if directory == nil {
 		return nil, false
@@ -97,7 +102,13 @@ func (fs *fileSystem) admitToDirectoryLocked(kept *keptFiles, number ids.Inode) 
 		}
 		delete(directory.files, file)
 	}
-	if len(directory.files) == 0 && directory.offerCount == 0 {
+	if !slices.Contains(directory.retryingThreads, thread) {
+		directory.retryingThreads = append(directory.retryingThreads, thread)
+	}
+	directory.retryingThreads = slices.DeleteFunc(directory.retryingThreads, func(other threadID) bool {
+		return !fs.threads.get(other).isRetry()
+	})
+	if len(directory.files) == 0 && directory.offerCount == 0 && len(directory.retryingThreads) == 0 {
 		delete(kept.directories, number)
 		return nil, false
 	}

@@ -189,7 +189,7 @@ func (fs *fileSystem) admitName(thread threadID, at dentryKey, number ids.Inode)
 	kept := fs.kept.Load()
 	kept.mu.Lock()
 	defer kept.mu.Unlock()
-	finishInDirectory, isInKeptDirectory := fs.admitToDirectoryLocked(kept, at.parent.inode.number)
+	finishInDirectory, isInKeptDirectory := fs.admitToDirectoryLocked(kept, at.parent.inode.number, thread)
 	isKeptFile := func() bool {
 		return number != 0 && (kept.lookupCounts[number] > 0 || fs.needsOwnNode(number) ||
 			fs.threads.get(thread).isRetry() && fs.inodes.get(number) != nil)
