@@ -27,9 +27,10 @@ test: test-dependencies
 test-dependencies:
 	scripts/install-test-dependencies
 
+# At most one test runs per core: the default is the square of that, which starves calls until they time out.
 # The fault tests of blockclient have limits in wall time, so they do not share the CPUs with the other packages.
 test-unit:
-	go test -race -count 1 -timeout 30m \
+	go test -race -count 1 -timeout 30m -parallel 4 -p $$((($$(nproc) + 3) / 4)) \
 		$$(go list ./... | grep -vE '^$(MODULE)/(test/|internal/testing/simulation|internal/cluster/blockclient$$)')
 	go test -race -count 1 -timeout 30m ./internal/cluster/blockclient
 

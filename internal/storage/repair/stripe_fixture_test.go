@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -91,10 +92,15 @@ type codingCluster struct {
 	record *controlpb.ClusterMap
 }
 
+// runCodingCluster runs test on a simulated clock and network, so that a slow machine causes no timeout or hedge.
+func runCodingCluster(t *testing.T, nodeCount int, test func(*testing.T, *codingCluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, newCodingCluster(t, nodeCount)) })
+}
+
 // newCodingCluster enables coding, and puts coldBlock on its owners.
 func newCodingCluster(t *testing.T, nodeCount int) *codingCluster {
-	t.Parallel()
-	network, cluster := rpctest.NewNetwork(t), &codingCluster{t: t}
+	network, cluster := rpctest.NewSimulatedNetwork(t), &codingCluster{t: t}
 	var addresses []string
 	for index := range nodeCount {
 		endpoint, address := network.NewEndpoint(pki.RoleStorage)

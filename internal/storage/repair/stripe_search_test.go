@@ -13,20 +13,21 @@ import (
 func TestB3FragmentsOutsideEveryLayoutAreReadAndMoved(t *testing.T) {
 	for name, strayCount := range map[string]int{"four": 4, "all": 11} {
 		t.Run(name, func(t *testing.T) {
-			cluster := newCodingCluster(t, 22)
-			cluster.convertAll()
-			strays := cluster.getStripe()[:strayCount]
-			for _, node := range strays {
-				cluster.setWeight(node, 0)
-			}
-			cluster.editMap(func(record *controlpb.ClusterMap) { record.CleanVersion = record.Version },
-				cluster.nodes...)
-			require.NoError(t, cluster.readRange(0, len(coldBlock.Data)))
-			cluster.repairAll()
-			cluster.requireRecords(0, 11)
-			require.False(t, slices.ContainsFunc(strays, func(node *codingNode) bool {
-				return node.getFragmentMask(coldBlock.Hash) != 0
-			}))
+			runCodingCluster(t, 22, func(t *testing.T, cluster *codingCluster) {
+				cluster.convertAll()
+				strays := cluster.getStripe()[:strayCount]
+				for _, node := range strays {
+					cluster.setWeight(node, 0)
+				}
+				cluster.editMap(func(record *controlpb.ClusterMap) { record.CleanVersion = record.Version },
+					cluster.nodes...)
+				require.NoError(t, cluster.readRange(0, len(coldBlock.Data)))
+				cluster.repairAll()
+				cluster.requireRecords(0, 11)
+				require.False(t, slices.ContainsFunc(strays, func(node *codingNode) bool {
+					return node.getFragmentMask(coldBlock.Hash) != 0
+				}))
+			})
 		})
 	}
 }
