@@ -47,7 +47,7 @@ func TestB5StampOfCodedBlockSurvivesOlderSweep(t *testing.T) {
 }
 
 func TestB5ReconversionRaisesTheStampsOfFragments(t *testing.T) {
-	runCodingCluster(t, 12, func(t *testing.T, cluster *codingCluster) {
+	runCodingCluster(t, 12, func(_ *testing.T, cluster *codingCluster) {
 		cluster.convertAll()
 		cluster.putCopies(coldStamp + 1)
 		cluster.convertAll()
@@ -185,7 +185,7 @@ func TestCopyRepairDoesNotRestoreConvertedCopies(t *testing.T) {
 
 // Under different settings, each form would otherwise justify dropping the other.
 func TestB5EnabledAndDisabledNodesDoNotBothDrop(t *testing.T) {
-	runCodingCluster(t, 12, func(t *testing.T, cluster *codingCluster) {
+	runCodingCluster(t, 12, func(_ *testing.T, cluster *codingCluster) {
 		owners := cluster.getCopyOwners()
 		cluster.getStripe()[0].onConfirm.Store(new(sync.OnceFunc(func() {
 			others := slices.DeleteFunc(slices.Clone(cluster.nodes),

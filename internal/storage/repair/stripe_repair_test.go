@@ -196,7 +196,7 @@ func TestConversionNeedsTwelveNodesSafeDomainsAndColdCopies(t *testing.T) {
 	}
 	for name, addObstacle := range obstacles {
 		t.Run(name, func(t *testing.T) {
-			runCodingCluster(t, 12, func(t *testing.T, cluster *codingCluster) {
+			runCodingCluster(t, 12, func(_ *testing.T, cluster *codingCluster) {
 				addObstacle(cluster)
 				for _, node := range cluster.nodes {
 					node.convertStore()
@@ -239,7 +239,7 @@ func TestRepairLeavesGarbageFragmentsToTheSweep(t *testing.T) {
 
 // The map of a restored backup can predate the conversion.
 func TestStripeIsReadAndRepairedWithoutAnySetting(t *testing.T) {
-	runCodingCluster(t, 12, func(t *testing.T, cluster *codingCluster) {
+	runCodingCluster(t, 12, func(_ *testing.T, cluster *codingCluster) {
 		cluster.convertAll()
 		cluster.editMap(func(record *controlpb.ClusterMap) { record.Coding = nil }, cluster.nodes...)
 		cluster.repairAll()
