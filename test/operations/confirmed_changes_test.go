@@ -62,7 +62,6 @@ func TestRevocationSurvivesTheLossOfTheControlLeader(t *testing.T) {
 	require.NoError(t, f.KillNodes(f.Nodes))
 	require.NoError(t, os.Remove(f.getRevocationsPath("meta0")))
 	f.restoreBackup(backupPath)
-	f.waitUntil("the client is refused", func() bool {
-		return strings.Contains(f.RunCommand("ls", "/", "--config", configPath).Stderr, "is revoked")
-	})
+	f.requireHealthy()
+	require.Contains(t, f.RunCommand("ls", "/", "--config", configPath).Stderr, "is revoked")
 }
