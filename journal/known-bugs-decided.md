@@ -15,7 +15,7 @@ A caveat in the manual does not by itself close an entry: a wrong answer or a lo
 
 | Id | Subject | Decision | Evidence or reason |
 | --- | --- | --- | --- |
-| K1 | MPI ranks overwrite an existing file, and only one mount's writes remain | Partly fixed | Disjoint updates merge, and so do ranks that each truncate to 0. ROMIO truncates in one rank, and still loses writes: [mpi-existing-file](bugs/mpi-existing-file.md) |
+| K1 | MPI ranks overwrite an existing file, and only one mount's writes remain | Partly fixed | Disjoint updates merge. Ranks that truncate to 0 are rewriters, and merging them broke whole versions: [mpi-existing-file](bugs/mpi-existing-file.md) |
 | K2 | A mapping that stores to every page undoes another write | Partly fixed | `StoreToEveryPageIsNoRewrite` on one mount. Open between machines: [mount-29](bugs/mount-29-page-undoes-disjoint-write.md) |
 | K3 | K2 on one mount, for an open from before its directory became shared | Fixed | The same rule as K2, without a test of its own |
 | K4 | A forked child's `close` saves no stores | Open | [leases-5](bugs/leases-5-child-close-saves-no-stores.md) |

@@ -1,4 +1,4 @@
-# An MPI job over an existing file can succeed and lose the writes of some mounts (open for ROMIO)
+# An MPI job over an existing file can succeed and lose the writes of some mounts (open after a truncation to 0)
 
 - **Found by** running Open MPI 4.1.4 against the rules of [parallel-writers.md](../parallel-writers.md).
 - **Symptom:** 12 of 16 workloads exited with 0 and left a wrong file. All 16 were right on a new file.
@@ -40,10 +40,10 @@ With ROMIO only rank 0 truncates. If it saves last, it cannot tell the other ran
 truncating rewriters in 9 of the 16 cells of `RewritersOfAnyFileSaveWholeVersions`: 6 with `fsync`, which merging only at `close` would avoid, and 3 of sparse writers without it.
 Those make the calls of OMPIO's ranks. The attempt was dropped, because it gives up whole versions of rewriters and still needs the same remedy.
 
-## Ranks that each truncate (fixed)
+## Ranks that each truncate (second attempt, undone)
 
-The attempt above merged any two truncators. Now only an `ftruncate(0)` merges, and only if it is its writer's first change and empties the newest
-version (`possible_rewrite.go`). `O_TRUNC` keeps its rule.
+The attempt above merged any two truncators. From 4bd5c960 on, only an `ftruncate(0)` merged, and only if it was its writer's first change and emptied the newest
+version. `O_TRUNC` kept its rule. Three OMPIO workloads, two of them HDF5, then left the right file. The design was:
 
 - Such a save is sent as a partial update, so the shard records `last_rewrite` without `last_overwrite`. That pair tells the other ranks that their truncation
   is saved. They merge if the newest version has only holes in their ranges. It needs no format and no change of the shard.
@@ -59,13 +59,28 @@ version (`possible_rewrite.go`). `O_TRUNC` keeps its rule.
   save that wins drops the merged bytes. After a read it is an update, as in data sieving. A writer that truncates a version which is already empty is no rewriter, so it
   gets `EIO` if it would keep a tail. Keeping the working copy on its old base was rejected: a clean copy must have the bytes of its base.
   A rewriter that set its size first failed at an `fsync` halfway, and now wins. `RandomSequentialTruncatorsSaveWholeVersions` checks the final file.
-- **Tests.** `TestRanksWriteAnExistingFile/ompio/*`, `TestTruncatingRanksMatchModel`, and the cases of `test/contract/truncating_ranks_test.go`.
 
-**Open (last3-1),** found by an independent model in 12 of 12 cases: a sequential rewriter that sets its size, and saves or locks before its first write, gets `EIO` if another
-machine has patched or extended the file. It won before. Its unwritten tail counts as a hole, as that of ROMIO's rank 0 must. So does its
-second partial `fsync` beside another rewriter (last3-3). No fix was tried. `winsAsRewrite` could accept any prefix whose working copy has no other writer's data, which
-`hasDataIn` can tell. A rank 0 that has written only a prefix would then discard the other ranks' saves again, even in a job that syncs.
-`PresizedRewriterWinsOverAnUpdate` expects the failure.
+**Further regressions (last3-1, last3-3),** found by an independent model in 12 of 12 cases: a sequential rewriter that set its size, and saved or locked before its first write, got `EIO`
+if another machine had patched or extended the file. So did its second partial `fsync` beside another rewriter. Both won in 0.6.0.
+
+### Why it was undone
+
+The requirement is: "Concurrent writers to the same file produce whole versions, one of which wins; a reader never sees blocks from two versions mixed."
+0.6.0 also promised that a truncation to 0 wins as a whole.
+
+- A writer that truncates to 0 declares every byte of its version, holes included. Two such writers are never disjoint, and their merge is a version that neither has written.
+- No rule serves both. An OMPIO rank and a sparse rewriter each call `open`, `ftruncate(0)`, `pwrite` and `close`, with the same arguments. Merging only at `close`
+  would spare the rewriters that call `fsync`, but not the sparse ones.
+- The merge was not always a local disk's result either. If the second `ftruncate` followed the first writer's unsaved write, that write survived it.
+- Letting every working copy without foreign data win would have cured last3-1, but left the mixed versions. It was not built.
+
+**Fix.** The mergeable truncation is deleted, so the truncation of a nonempty file to 0 makes a rewriter again. Two independent parts remain: workers that
+[set the size first](mounts-2-workers-set-the-size.md) merge, and the truncator of an empty version fails instead of keeping a merged tail (`late_conflict.go`).
+
+**Cost.** Parallel HDF5 over an existing file loses the writes of all but one mount with OMPIO too, as in 0.6.0. History has them.
+
+**Tests.** `RewritersOfAnyFileSaveWholeVersions` has its former oracle in all cells: a truncator's save publishes exactly its own bytes. See also
+`RandomSparseTruncatorsSaveWholeVersions`, `TruncatorWinsOverAnySave`, `PresizedRewriterWinsOverAnUpdate`, `PresizedRewriterWinsAtItsSecondSync` and `TestTruncatingRanksMatchModel`.
 
 ## Only rank 0 truncates (open)
 
@@ -76,8 +91,8 @@ No `pwrite` may fail, because the calls are the beginning of two complete rewrit
 - If it saves last, it must know which bytes the others have written. A rerun writes equal bytes, in equal blocks, so neither bytes nor extents show that.
   A version would have to store its written ranges, which is a new format. Keeping all old bytes in its holes would undo the truncation.
 
-Rank 0 now gives `EIO` instead of discarding those saves, unless it has written every byte of its version. A job that calls `MPI_File_sync` fails then.
-ROMIO drops the error of `close`. `TestRanksWriteAnExistingFile/romio321/raw+truncate+barrier` expects the failure.
+Rank 0 is a rewriter, so it discards earlier saves, and later ones fail. ROMIO drops the error of `close`.
+`TestRanksWriteAnExistingFile/*/raw+truncate+barrier` expects the wrong file with both implementations.
 
 ## A hang of the test
 

@@ -31,17 +31,17 @@ var parallelWriterCases = []func(fixture){
 	testHeaderUpdateKeepsRepeatedFills,
 	testFillOfAWholeHoleIsNoRewrite,
 	testWritersOfTheWholeFileNeverMerge,
-	testRandomTruncatingRanksMerge,
-	testManyTruncatingRanksMerge,
-	testTruncatingRanksWithManyExtentsMerge,
-	testTruncatorWinsOnlyAsARewriter,
+	testRandomSparseTruncatorsSaveWholeVersions,
+	testTruncatorWinsOverAnySave,
 	testTruncationRemovesEarlierSaves,
 	testRanksThatSetTheSizeFirstMerge,
 	testRewriterThatSyncsBeforeItsWritesMixesNoVersions,
 	testRewriterThatSetsItsSizeFirstWins,
 	testPresizedRewriterWinsOverAnUpdate,
+	testPresizedRewriterWinsAtItsSecondSync,
 	testTruncatorOfAnEmptiedFileMixesNoVersions,
 	testTruncatorOfANewFileMixesNoVersions,
+	testTruncatorOfANewFileUpdatesBytesThatItHasRead,
 	testLockedOverwriteOfANewFileFollowsItsTruncation,
 	testRandomSequentialTruncatorsSaveWholeVersions,
 	testWriterOfAWholeHoleWinsAfterItsSync,
@@ -264,14 +264,8 @@ type rewriteCell struct {
 	isSparse, syncs bool
 }
 
-// savesHoles reports whether a writer of the cell saves a version that it has not written entirely.
-func (cell rewriteCell) savesHoles() bool {
-	return cell.isSparse || cell.syncs && (cell.styles[0].isBackward || cell.styles[1].isBackward)
-}
-
 // runRewriters interleaves two writers on two machines. A rewriter's save must publish exactly its own bytes. Any other
 // save must fail and change nothing, or keep each chunk of the newest version that it has not written itself.
-// checkTruncatorSave has the rule for ftruncate if a save has holes, unless the other writer uses O_TRUNC.
 func (f fixture) runRewriters(random *rand.Rand, cell rewriteCell) {
 	f.a.saveSparseFile(cell.initial)
 	plans := [][]func(){f.planCellWriter(cell, 0, f.a), f.planCellWriter(cell, 1, f.b)}
@@ -297,10 +291,6 @@ type cellWriter struct {
 	// hadSize also if it was a hole.
 	baseSize                                      int
 	wasNonempty, hadSize, hasTruncated, hasFailed bool
-	// mayBeRank is set if checkTruncatorSave applies. baseContent is the version that it edits, and keptContent the
-	// part that it has not truncated.
-	mayBeRank                bool
-	baseContent, keptContent string
 }
 
 func (f fixture) planCellWriter(cell rewriteCell, index int, machine actor) (steps []func()) {
@@ -313,7 +303,6 @@ func (f fixture) planCellWriter(cell rewriteCell, index int, machine actor) (ste
 	steps = append(steps, func() { w.opened = machine.openFile(flags) })
 	recordBase := sync.OnceFunc(func() {
 		base := f.loadSavedFile()
-		w.baseContent = base
 		w.baseSize, w.wasNonempty, w.hadSize = len(base), strings.Trim(base, "\x00") != "", base != ""
 	})
 	if style.truncation == "ftruncate" {
@@ -321,7 +310,6 @@ func (f fixture) planCellWriter(cell rewriteCell, index int, machine actor) (ste
 			recordBase()
 			w.opened.truncateTo(0)
 			w.hasTruncated = w.baseSize > 0
-			w.mayBeRank = w.hasTruncated && cell.styles[1-index].truncation != "O_TRUNC" && cell.savesHoles()
 		})
 	}
 	chunkIndexes := []int{0, 1, 2, 3}
@@ -353,46 +341,7 @@ func (w *cellWriter) addChunks(content string, offsets []int) string {
 	return content
 }
 
-// checkTruncatorSave is checkSave after an ftruncate to 0. A writer of every byte of its working copy must not fail. A
-// save merges only with chunks that its writer has not written, and replaces those only as a rewriter or beside one.
-func (w *cellWriter) checkTruncatorSave(operation string) {
-	previous, unsaved := w.loadSavedFile(), w.offsets[w.savedCount:]
-	own, merged := w.addChunks(w.keptContent, unsaved), w.addChunks(previous, unsaved)
-	isDense := strings.Trim(own, w.chunk[:1]) == ""
-	isOthersChunk := func(offset int) bool {
-		return offset < len(previous) && !strings.Contains("0\x00"+w.chunk[:1], previous[offset:][:1])
-	}
-	isUnwrittenChunk := func(offset int) bool { return isOthersChunk(offset) && !slices.Contains(w.offsets, offset) }
-	discardsChunk := slices.ContainsFunc([]int{0, chunkBytes, 2 * chunkBytes, 3 * chunkBytes}, isUnwrittenChunk)
-	otherWasDense := strings.Trim(previous, previous[:min(len(previous), 1)]) == ""
-
-	failure := w.opened.actor.execute(call{Operation: operation, FileID: w.opened.id}).Error
-	var expected []string
-	if failure != "" || len(unsaved) == 0 {
-		require.True(w, failure == "" || w.hasFailed || !isDense, "%v: %s", w.cell.styles, failure)
-		require.True(w, failure == "" || strings.Contains(failure, syscall.EIO.Error()), failure)
-		expected = append(expected, previous)
-	} else {
-		if isDense || !discardsChunk || otherWasDense || previous == w.baseContent {
-			expected = append(expected, own)
-		}
-		if !slices.ContainsFunc(w.offsets, isOthersChunk) && !strings.Contains(previous, "0") {
-			expected = append(expected, merged)
-		}
-	}
-	saved := w.loadSavedFile()
-	if len(unsaved) > 0 {
-		w.baseContent, w.keptContent = saved, saved
-	}
-	w.requireOneOf(expected, saved, operation, w.cell.styles, w.offsets, slices.Compact([]byte(previous)))
-	w.savedCount, w.hasFailed = len(w.offsets), failure != ""
-}
-
 func (w *cellWriter) checkSave(operation string) {
-	if w.mayBeRank {
-		w.checkTruncatorSave(operation)
-		return
-	}
 	expected, own := w.loadSavedFile(), w.addChunks("", w.offsets)
 	hasWritten := func(size int) bool { return len(own) >= size && !strings.Contains(own[:size], "\x00") }
 	isRewriter := w.hasTruncated || w.wasNonempty && hasWritten(w.baseSize) ||

@@ -3,16 +3,12 @@ package contract
 import (
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
-// These cases check parallel writers that each call ftruncate before any of them writes, as MPI_File_set_size does.
+// These cases check concurrent writers that call ftruncate before they write. One that empties a file is a rewriter.
 
 // openTruncatingRanks replaces the file by oldSize bytes, and returns ranks that have each truncated it to size.
 func (f fixture) openTruncatingRanks(rankCount, oldSize int, size int64) []descriptor {
@@ -24,77 +20,57 @@ func (f fixture) openTruncatingRanks(rankCount, oldSize int, size int64) []descr
 	return ranks
 }
 
-// Some ranks write nothing, and some cells stay holes. All ranks set the final size first or last, or none does.
-func testRandomTruncatingRanksMerge(f fixture) {
+// Two machines truncate one version and write disjoint cells in any order. Each save must publish only its writer's.
+func testRandomSparseTruncatorsSaveWholeVersions(f fixture) {
 	f.runRandomRounds(func(f fixture, random *rand.Rand, initial string) {
-		ranks := f.openTruncatingRanks(2+random.IntN(maxOpenCount), len(initial)+1, 0)
-		sizingOrder, expected := []string{"never", "first", "last"}[random.IntN(3)], make([]byte, cellCount)
-		setSize := func(order string) {
-			for index := 0; index < len(ranks) && order == sizingOrder; index++ {
-				ranks[index].truncateTo(cellCount)
+		writers := f.openTruncatingRanks(2, len(initial)+1, 0)
+		contents, isDirty := make([][]byte, len(writers)), []bool{true, true}
+		expected := f.loadSavedFile()
+		checkSave := func(index int) {
+			if isDirty[index] {
+				expected, isDirty[index] = string(contents[index]), false
+			}
+			require.Equal(f, expected, f.loadSavedFile())
+		}
+		for index, writer := range writers {
+			if random.IntN(2) == 0 {
+				writer.truncateTo(cellCount)
+				contents[index] = make([]byte, cellCount)
 			}
 		}
-		setSize("first")
 		for _, cell := range random.Perm(cellCount)[random.IntN(3):] {
-			expected[cell] = byte('a' + cell)
-			ranks[random.IntN(len(ranks))].writeAt(int64(cell), string(expected[cell]))
-			if random.IntN(4) == 0 {
-				ranks[random.IntN(len(ranks))].syncFile()
+			index := random.IntN(len(writers))
+			contents[index] = append(contents[index], make([]byte, max(cell+1-len(contents[index]), 0))...)
+			contents[index][cell], isDirty[index] = byte('a'+index), true
+			writers[index].writeAt(int64(cell), string(contents[index][cell]))
+			if syncedIndex := random.IntN(4 * len(writers)); syncedIndex < len(writers) {
+				writers[syncedIndex].syncFile()
+				checkSave(syncedIndex)
 			}
 		}
-		setSize("last")
-		for len(ranks) > 0 {
-			index := random.IntN(len(ranks))
-			ranks[index].closeFile()
-			ranks = slices.Delete(ranks, index, index+1)
+		for _, index := range random.Perm(len(writers)) {
+			writers[index].closeFile()
+			checkSave(index)
 		}
-		if sizingOrder == "never" {
-			expected = []byte(strings.TrimRight(string(expected), "\x00"))
-		}
-		require.Equal(f, string(expected), f.loadSavedFile(), sizingOrder)
 	})
 }
 
-func testManyTruncatingRanksMerge(f fixture) {
-	for _, finishStride := range []func(descriptor){func(descriptor) {}, func(d descriptor) { d.syncFile() }} {
-		f.writeStrides(f.openTruncatingRanks(40, 1000, 0), 3, finishStride)
-	}
-}
-
-func testTruncatingRanksWithManyExtentsMerge(f fixture) {
-	f.writeStrides(f.openTruncatingRanks(2, 1000, 0), namespacepb.MaxCommitExtents+10, func(descriptor) {})
-}
-
-func testTruncatorWinsOnlyAsARewriter(f fixture) {
+func testTruncatorWinsOverAnySave(f fixture) {
 	truncateAndWrite := func(offset int64, data string) func() {
 		return func() { f.b.openFile(os.O_WRONLY).truncateTo(0).writeAt(offset, data).closeFile() }
 	}
-	updateFile := func() { f.b.openFile(os.O_WRONLY).writeAt(3, "b").closeFile() }
-	for _, test := range []struct {
-		offset    int64
-		saveOther func()
-		// expected is empty if the save must fail.
-		expected string
-	}{
-		{0, updateFile, "aa"},
-		{0, truncateAndWrite(1, "bbb"), "aa"},
-		{0, truncateAndWrite(0, "\x00\x00b"), "aa"},
-		{1, func() { f.b.saveFile("b") }, "\x00aa"},
-		{1, truncateAndWrite(2, "b"), "\x00aa"},
-		{1, truncateAndWrite(2, "bb"), ""},
-		{1, updateFile, ""},
+	for _, saveOther := range []func(){
+		func() { f.b.openFile(os.O_WRONLY).writeAt(3, "b").closeFile() },
+		func() { f.b.saveFile("b") },
+		truncateAndWrite(0, "\x00\x00b"), truncateAndWrite(1, "bbb"), truncateAndWrite(2, "bb"),
+		truncateAndWrite(3, "b"),
 	} {
-		f.a.saveFile("0000")
-		truncator := f.a.openFile(os.O_WRONLY).truncateTo(0).writeAt(test.offset, "aa")
-		test.saveOther()
-		if previous := f.loadSavedFile(); test.expected == "" {
-			truncator.requireFailedSave()
-			require.Equal(f, previous, f.loadSavedFile())
-			revisions := f.listUnpublishedRevisions()
-			require.Equal(f, "\x00aa", f.loadRevision(revisions[len(revisions)-1]))
-		} else {
+		for offset, expected := range []string{"aa", "\x00aa"} {
+			f.a.saveFile("0000")
+			truncator := f.a.openFile(os.O_WRONLY).truncateTo(0).writeAt(int64(offset), "aa")
+			saveOther()
 			truncator.closeFile()
-			require.Equal(f, test.expected, f.loadSavedFile())
+			require.Equal(f, expected, f.loadSavedFile())
 		}
 	}
 }
@@ -138,20 +114,18 @@ func testRewriterThatSyncsBeforeItsWritesMixesNoVersions(f fixture) {
 	}
 	startRewriter().lockRange(0, 1).writeAt(0, "a").closeFile()
 	require.Equal(f, "a", f.loadSavedFile())
-
-	updater := startRewriter()
-	require.Equal(f, "bb", updater.readFrom(0))
-	updater.writeAt(0, "a").closeFile()
-	require.Equal(f, "ab", f.loadSavedFile())
 }
 
+// The second writer is no rewriter, so its first save fails, with or without a write.
 func testTruncatorOfAnEmptiedFileMixesNoVersions(f fixture) {
-	f.a.saveFile("0000")
-	first := f.b.openFile(os.O_WRONLY).truncateTo(0).syncFile().writeAt(0, "bb")
-	second := f.a.openFile(os.O_WRONLY).truncateTo(0)
-	first.closeFile()
-	second.syncFile().writeAt(0, "a").requireFailedSave()
-	require.Equal(f, "bb", f.loadSavedFile())
+	for _, written := range []string{"", "a"} {
+		f.a.saveFile("0000")
+		first := f.b.openFile(os.O_WRONLY).truncateTo(0).syncFile().writeAt(0, "bb")
+		second := f.a.openFile(os.O_WRONLY).truncateTo(0)
+		first.closeFile()
+		second.writeAt(0, written).requireFailedSave()
+		require.Equal(f, "bb", f.loadSavedFile())
+	}
 }
 
 func testTruncatorOfANewFileMixesNoVersions(f fixture) {
@@ -159,6 +133,14 @@ func testTruncatorOfANewFileMixesNoVersions(f fixture) {
 	f.b.openFile(os.O_WRONLY).truncateTo(0).writeAt(0, "bb").closeFile()
 	creator.syncFile().writeAt(0, "a").requireFailedSave()
 	require.Equal(f, "bb", f.loadSavedFile())
+}
+
+func testTruncatorOfANewFileUpdatesBytesThatItHasRead(f fixture) {
+	updater := f.a.openFile(os.O_RDWR | os.O_CREATE).truncateTo(0)
+	f.b.openFile(os.O_WRONLY).truncateTo(0).writeAt(0, "bb").closeFile()
+	require.Equal(f, "bb", updater.syncFile().readFrom(0))
+	updater.writeAt(0, "a").closeFile()
+	require.Equal(f, "ab", f.loadSavedFile())
 }
 
 func testLockedOverwriteOfANewFileFollowsItsTruncation(f fixture) {
@@ -218,10 +200,18 @@ func testPresizedRewriterWinsOverAnUpdate(f fixture) {
 	f.a.saveFile("0000")
 	rewriter := f.a.openFile(os.O_WRONLY).truncateTo(0).truncateTo(2)
 	f.b.openFile(os.O_WRONLY).writeAt(0, "b").closeFile()
-	failure := f.a.execute(call{Operation: "close", FileID: rewriter.id}).Error
-	expected := map[bool]string{true: "\x00\x00", false: "b000"}[failure == ""]
-	require.Equal(f, expected, f.loadSavedFile())
-	knownbug.ExpectFailure(f, "last3-1", failure != "", "the rewriter's save fails")
+	rewriter.syncFile()
+	require.Equal(f, "\x00\x00", f.loadSavedFile())
+	rewriter.writeAt(0, "aa").closeFile()
+	require.Equal(f, "aa", f.loadSavedFile())
+}
+
+func testPresizedRewriterWinsAtItsSecondSync(f fixture) {
+	f.a.saveFile("0000")
+	rewriter := f.a.openFile(os.O_WRONLY).truncateTo(0).truncateTo(3).writeAt(0, "a").syncFile()
+	f.b.openFile(os.O_WRONLY).truncateTo(0).writeAt(0, "bbbb").closeFile()
+	rewriter.writeAt(1, "a").syncFile().writeAt(2, "a").closeFile()
+	require.Equal(f, "aaa", f.loadSavedFile())
 }
 
 func testRewriterThatSetsItsSizeFirstWins(f fixture) {

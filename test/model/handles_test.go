@@ -40,13 +40,8 @@ type handle struct {
 	// isTruncator is set by O_TRUNC and by the truncation of a nonempty file to 0, and isRewriter also by a saved
 	// complete overwrite. wasNonempty is set if the first base had data, and hadSize also if it was a hole.
 	isTruncator, isRewriter, wasNonempty, hadSize bool
-	// hasMergeableTruncation is set if a truncation of the newest version to 0 has preceded all writes. The file had
-	// truncatedSaveCount saves then.
-	hasMergeableTruncation bool
-	truncatedSaveCount     int
-	// hasMergedBeforeWrites is set if the base has only other writers' bytes. ownSize is the size without them.
+	// hasMergedBeforeWrites is set if the base has only other writers' bytes.
 	hasMergedBeforeWrites, hasTruncatedEmptyVersion, hasReadBase bool
-	ownSize                                                      int
 	// savedRanges are the ranges of earlier saves.
 	savedRanges []edit
 }
@@ -72,15 +67,11 @@ func (r *modelRun) saveContents(h *handle) errnos {
 		saved := save{edits: h.edits, owner: h.owner, isFill: h.isFill(), isOnlyExtension: h.isOnlyExtension()}
 		changed, missedCount := h.listChangedRanges(), len(file.saves)-h.unsaved.saveCount
 		hasOverwrittenFile, comparedMergeCount := h.hasOverwrittenFile(), r.comparedMergeCount
-		isPartial, hasMissedOtherClient := h.hasMergeableTruncation, h.hasMissedOtherClient()
+		hasMissedOtherClient := h.hasMissedOtherClient()
 		switch {
 		case h.isLateConflict():
-			if !isPartial || !h.winsAfterTruncation() {
-				r.conflictCount++
-				return errnos{syscall.EIO}
-			}
-			saved.undoneCount, saved.isFill, saved.isOnlyExtension = missedCount, false, false
-			saved.keepsNoByte, isPartial = true, false
+			r.conflictCount++
+			return errnos{syscall.EIO}
 		case missedCount == 0:
 			saved.keepsNoByte = h.unsaved.keptSize == 0
 		case h.mergeMissedSaves():
@@ -99,9 +90,6 @@ func (r *modelRun) saveContents(h *handle) errnos {
 			return nil
 		case h.mergeByComparison(&saved):
 			r.comparedMergeCount++
-		case isPartial && h.winsAfterTruncation():
-			saved.undoneCount, saved.isFill, saved.isOnlyExtension = missedCount, false, false
-			saved.keepsNoByte, isPartial = h.unsaved.keptSize == 0, false
 		default:
 			r.conflictCount++
 			return errnos{syscall.EIO}
@@ -110,11 +98,11 @@ func (r *modelRun) saveContents(h *handle) errnos {
 		if h.isRewriter = h.isRewriter || hasOverwrittenFile; h.hadSize {
 			h.savedRanges = append(h.savedRanges, changed...)
 		}
-		saved.isOverwrite = h.isRewriter && !isPartial && !saved.isFill && comparedMergeCount == r.comparedMergeCount
+		saved.isOverwrite = h.isRewriter && !saved.isFill && comparedMergeCount == r.comparedMergeCount
 		saved.hasExactSize = h.hasExactSize()
 		h.hasReadBase = false
-		h.hasMergedBeforeWrites = (h.hasMergeableTruncation || h.hasTruncatedEmptyVersion) &&
-			len(h.edits.writes) == 0 && (h.hasMergedBeforeWrites || hasMissedOtherClient && saved.undoneCount == 0)
+		h.hasMergedBeforeWrites = h.hasTruncatedEmptyVersion && len(h.edits.writes) == 0 &&
+			(h.hasMergedBeforeWrites || hasMissedOtherClient && saved.undoneCount == 0)
 		file.addSave(saved, h.contents)
 		h.moveToNewestVersion()
 	}

@@ -79,14 +79,14 @@ func (h *handle) moveToNewestVersion() {
 func (h *handle) writeContents(data []byte, offset, sequence int) {
 	if len(data) > 0 {
 		written := edit{offset, offset + len(data), sequence}
-		h.unsaved.saveCountAtLastEdit, h.ownSize = len(h.node.saves), max(h.ownSize, written.end)
+		h.unsaved.saveCountAtLastEdit = len(h.node.saves)
 		h.edits.writes, h.unsaved.writes = append(h.edits.writes, written), append(h.unsaved.writes, written)
 		h.contents, h.isDirty = overwriteBytes(h.contents, data, offset), true
 	}
 }
 
 func (h *handle) truncateContents(size, sequence int) {
-	h.unsaved.saveCountAtLastEdit, h.ownSize = len(h.node.saves), size
+	h.unsaved.saveCountAtLastEdit = len(h.node.saves)
 	if size == 0 && h.unsaved.baseSize == 0 && !h.isTruncator {
 		h.hasTruncatedEmptyVersion = true
 	}
@@ -98,8 +98,7 @@ func (h *handle) truncateContents(size, sequence int) {
 		h.unsaved.truncatedSize, h.unsaved.isSizedFirst = size, len(h.edits.writes) == 0
 		isCurrent := h.unsaved.saveCount == len(h.node.saves)
 		if size == 0 && len(h.contents) > 0 {
-			h.hasMergeableTruncation = !h.isTruncator && h.unsaved.isSizedFirst && isCurrent && h.unsaved.baseSize > 0
-			h.truncatedSaveCount, h.hasMergedBeforeWrites = h.unsaved.saveCount, false
+			h.hasMergedBeforeWrites = false
 		}
 		h.isTruncator = h.isTruncator || size == 0 && (len(h.contents) > 0 || !isCurrent && len(h.node.contents) > 0)
 		h.isRewriter = h.isRewriter || h.isTruncator

@@ -123,7 +123,6 @@ func (r *modelRun) writeFile() {
 		h := &handle{owner: r.client, node: file}
 		h.moveToNewestVersion()
 		h.truncateContents(0, len(r.steps))
-		h.hasMergeableTruncation = false // WriteFile uses O_TRUNC.
 		h.writeContents(data, 0, len(r.steps))
 		r.saveContents(h)
 	}

@@ -54,7 +54,7 @@ func (h *handle) isFill() bool {
 		return hasData(sliceBytes(h.node.contents, changed.start, changed.end-changed.start))
 	}
 	keepsBytes := h.unsaved.keptSize >= min(h.unsaved.baseSize, len(h.node.contents))
-	return (h.hasMergeableTruncation || !h.isRewriter && !h.hasOverwrittenFile()) && keepsBytes &&
+	return !h.isRewriter && !h.hasOverwrittenFile() && keepsBytes &&
 		!slices.ContainsFunc(h.listChangedRanges(), coversData)
 }
 
@@ -103,8 +103,8 @@ func (h *handle) mergeFill() bool {
 
 // mayReplaceNewest reports whether a save that does not merge succeeds.
 func (h *handle) mayReplaceNewest() bool {
-	return !h.hasMissedOtherClient() || !h.hasMergeableTruncation &&
-		(h.isRewriter || h.hasOverwrittenFile() || h.getWrittenPrefixSize() >= max(len(h.node.contents), 1))
+	return !h.hasMissedOtherClient() || h.isRewriter || h.hasOverwrittenFile() ||
+		h.getWrittenPrefixSize() >= max(len(h.node.contents), 1)
 }
 
 // getOnlyWrittenPrefixSize returns the end of all writes of h if they leave no gap from offset 0, and otherwise 0.
@@ -119,50 +119,13 @@ func (h *handle) getOnlyWrittenPrefixSize() (size int) {
 	return size
 }
 
-func (h *handle) hasUnreadMergedBytes() bool { return h.hasMergedBeforeWrites && !h.hasReadBase }
-
-// isLateConflict reports whether h has merged before its first write, and then overwritten that data without a read.
+// isLateConflict reports whether h has merged before its first write, and then overwritten a prefix of that data
+// without a read.
 func (h *handle) isLateConflict() bool {
 	kept, prefixSize := h.unsaved.base[:h.unsaved.keptSize], h.getOnlyWrittenPrefixSize()
 	keepsTail := prefixSize > 0 && h.unsaved.keptSize == h.unsaved.baseSize && !h.hasExactSize() &&
 		hasData(sliceBytes(h.node.contents, prefixSize, len(h.node.contents)))
-	if !h.hasMergeableTruncation && !keepsTail {
-		return false
-	}
-	return h.hasUnreadMergedBytes() && slices.ContainsFunc(h.edits.writes, func(written edit) bool {
-		return hasData(sliceBytes(kept, written.start, written.end-written.start))
-	})
-}
-
-// dropMergedBytes leaves only the writes and the size of h in its working copy, if it has unread merged bytes.
-func (h *handle) dropMergedBytes() {
-	if !h.hasUnreadMergedBytes() {
-		return
-	}
-	own := make([]byte, min(h.ownSize, len(h.contents)))
-	for _, written := range h.unsaved.writes {
-		copy(own[written.start:], h.contents[written.start:written.end])
-	}
-	h.contents, h.unsaved.keptSize = own, 0
-}
-
-// winsAfterTruncation is mayReplaceNewest after a mergeable truncation, if another client has saved.
-func (h *handle) winsAfterTruncation() bool {
-	h.dropMergedBytes()
-	eraseWrites := func(contents []byte) []byte {
-		erased := slices.Clone(contents)
-		for _, written := range h.edits.writes {
-			clear(erased[min(written.start, len(erased)):min(written.end, len(erased))])
-		}
-		return erased
-	}
-	isTruncationSaved := h.truncatedSaveCount == h.unsaved.saveCount &&
-		h.node.saves[len(h.node.saves)-1].lastRewrite > h.unsaved.saveCount
-	if h.getOnlyWrittenPrefixSize() > 0 && (isTruncationSaved || !hasData(h.unsaved.base) || h.hasUnreadMergedBytes()) {
-		return true
-	}
-	return !hasData(eraseWrites(bytes.Repeat([]byte{1}, len(h.contents)))) || !hasData(eraseWrites(h.node.contents)) ||
-		!h.hasMissedOnly(func(missed save) bool { return !missed.isOverwrite })
+	return h.hasMergedBeforeWrites && !h.hasReadBase && keepsTail && hasData(sliceBytes(kept, 0, prefixSize))
 }
 
 func (h *handle) hasExactSize() bool {
@@ -174,7 +137,7 @@ func (h *handle) competesWith(missed save) bool {
 	changesBase := slices.ContainsFunc(h.edits.writes, func(written edit) bool {
 		return written.start < min(written.end, len(h.contents), h.unsaved.baseSize)
 	})
-	agreesOnSize := (h.unsaved.isSizedFirst || h.hasMergeableTruncation) && len(h.contents) == len(h.node.contents)
+	agreesOnSize := h.unsaved.isSizedFirst && len(h.contents) == len(h.node.contents)
 	return missed.isOverwrite && (!hasData(h.unsaved.base) || changesBase) ||
 		missed.hasExactSize && h.hasExactSize() && !agreesOnSize
 }
@@ -202,14 +165,6 @@ func (h *handle) conflictsWithNewest() bool {
 
 // mergeByComparison applies the unsaved changes to the newest version unless they conflict, and then completes saved.
 func (h *handle) mergeByComparison(saved *save) bool {
-	if h.hasMergeableTruncation && h.truncatedSaveCount == h.unsaved.saveCount {
-		if h.node.saves[len(h.node.saves)-1].lastRewrite <= h.unsaved.saveCount {
-			return false
-		}
-		// Another writer has saved the same truncation.
-		defer func(unsaved unsavedChanges) { h.unsaved = unsaved }(h.unsaved)
-		h.unsaved.base, h.unsaved.baseSize = nil, 0
-	}
 	if h.conflictsWithNewest() {
 		return false
 	}

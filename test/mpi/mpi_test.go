@@ -120,15 +120,13 @@ func TestRanksWriteAnExistingFile(t *testing.T) {
 	runJobTest(t, cluster, components[0], "copy+truncate", requireRightFile(outputBytes))
 	// The chunk of rank 0 covers all of the old file.
 	runJobTest(t, cluster, components[0], "copy+reverse", requireRightFile(1000))
-	// HDF5 truncates the file to 0 through each rank's descriptor.
-	for _, workload := range []string{"hdf5", "hdf5+collective+sync", "raw+truncate+presize+sync"} {
-		runJobTest(t, cluster, components[0], workload, requireRightFile(outputBytes))
+	// These truncate the file to 0 as HDF5 does: OMPIO in each rank, and ROMIO in rank 0. That makes rewriters.
+	for _, component := range components {
+		runJobTest(t, cluster, component, "raw+truncate+barrier", func(j job) {
+			j.saveOldFile(outputBytes)
+			require.NoError(j, j.writeFile())
+			knownbug.ExpectFailure(j.T, "mpi-existing-file", j.checkFile() != nil,
+				"the job succeeds, but the file lacks the writes of some ranks")
+		})
 	}
-	// ROMIO truncates only in rank 0.
-	runJobTest(t, cluster, components[1], "raw+truncate+barrier", func(j job) {
-		j.saveOldFile(outputBytes)
-		require.NoError(j, j.writeFile())
-		knownbug.ExpectFailure(j.T, "mpi-existing-file", j.checkFile() != nil,
-			"the job succeeds, but the file lacks the writes of some ranks")
-	})
 }

@@ -46,7 +46,7 @@ func (w *Writer) commitOrMerge(ctx context.Context, plan *commitPlan) (*namespac
 	if isConflict, err := w.isLateConflict(ctx, plan); err != nil {
 		return nil, err
 	} else if isConflict {
-		return w.commitAsRewrite(ctx, plan, plan.save)
+		return nil, cmp.Or(plan.options.Merge.Refusal, ErrUndoesSave)
 	}
 	merge := plan.options.Merge
 	if merge != nil && merge.Refusal != nil && plan.options.LockedRanges == nil {
@@ -62,10 +62,6 @@ func (w *Writer) commitOrMerge(ctx context.Context, plan *commitPlan) (*namespac
 			return state, err
 		}
 	}
-	save := plan.save
-	if plan.isPossibleRewrite() {
-		plan.save = toPartialUpdate(save)
-	}
 	state, err := plan.run(ctx)
 	switch {
 	case !errors.Is(err, ErrUndoesSave):
@@ -74,11 +70,9 @@ func (w *Writer) commitOrMerge(ctx context.Context, plan *commitPlan) (*namespac
 		return nil, errRedundantChanges
 	case merge == nil:
 		return nil, err
+	default:
+		return w.mergeByComparison(ctx, plan)
 	}
-	if state, err = w.mergeByComparison(ctx, plan); plan.save != save && errors.Is(err, ErrUndoesSave) {
-		return w.commitAsRewrite(ctx, plan, save)
-	}
-	return state, err
 }
 
 func (w *Writer) readNewest(ctx context.Context, plan *commitPlan) (Version, error) {
@@ -141,20 +135,17 @@ func (w *Writer) mergeByComparison(ctx context.Context, plan *commitPlan) (*name
 func (w *Writer) attemptMerge(
 	ctx context.Context, plan *commitPlan, newest Version, written RangeSet,
 ) (*namespacepb.InodeState, error) {
-	own := plan.omitSavedTruncation(newest)
-	merged := w.planMerge(own, newest)
+	merged := w.planMerge(plan, newest)
 	var unsaved RangeSet
 	for _, next := range merged.extents {
 		unsaved.Add(next.offset, next.end())
 	}
 	changed := UniteRanges(written.Clip(0, plan.size), unsaved)
-	hasUnsavedTruncation := own.parent.Size > 0 && own.parent.ID == own.history.truncatedID
-	if hasUnsavedTruncation || !own.canMergeSizes(newest, changed.GetEnd()) ||
-		own.competesWithMissedSave(newest, changed) {
+	if !plan.canMergeSizes(newest, changed.GetEnd()) || plan.competesWithMissedSave(newest, changed) {
 		return nil, ErrUndoesSave
 	}
 	changed.Add(merged.keepSize, newest.Size)
-	if err := w.store.checkUnchanged(ctx, own, newest, changed); err != nil {
+	if err := w.store.checkUnchanged(ctx, plan, newest, changed); err != nil {
 		return nil, err
 	}
 	state, err := merged.run(ctx)
@@ -164,15 +155,6 @@ func (w *Writer) attemptMerge(
 
 // checkUnchanged fails with ErrUndoesSave unless newest has the bytes of plan.parent in ranges.
 func (s *Store) checkUnchanged(ctx context.Context, plan *commitPlan, newest Version, ranges RangeSet) error {
-	// Beside a truncation to 0, written zeros may belong to a rewrite, so they differ from a hole.
-	isTruncated := plan.history.truncatedID != 0 || plan.parent.Size > 0 && newest.hasRewriteAfter(plan.parent)
-	if isTruncated && plan.parent.allocatedBytes == 0 {
-		hasData, err := s.hasDataIn(ctx, newest, ranges)
-		if hasData {
-			return ErrUndoesSave
-		}
-		return err
-	}
 	var readers [2]*Reader
 	for index, version := range []Version{plan.parent, newest} {
 		reader, err := s.OpenReader(ctx, version)
@@ -195,7 +177,7 @@ func (s *Store) checkUnchanged(ctx context.Context, plan *commitPlan, newest Ver
 func (p *commitPlan) competesWithMissedSave(newest Version, changed RangeSet) bool {
 	hasData, isOverwritten := p.parent.allocatedBytes > 0, newest.record.GetLastOverwrite() > p.parent.ID
 	// A writer of only its differences, such as rsync, sets the size last. Parallel workers set it first.
-	agreesOnSize := (p.isSizedFirst || p.history.truncatedID != 0) && p.size == newest.Size
+	agreesOnSize := p.isSizedFirst && p.size == newest.Size
 	return hasData && newest.ID > p.parent.ID && !newest.HasNoRewriteAfter(p.parent) ||
 		isOverwritten && (!hasData || len(changed.Clip(0, p.parent.Size)) > 0) ||
 		p.save.HasExactSize && !agreesOnSize && newest.record.GetLastExactSize() > p.parent.ID

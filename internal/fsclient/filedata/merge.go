@@ -50,10 +50,7 @@ func (w *Writer) MergeOnto(
 		switch {
 		case c.keepSize < c.base.Size:
 			size = max(ownSize, min(foreign.GetEnd(), keptSize))
-			// These holes would conflict with the bytes of further writers, if the save has to merge again.
-			if !w.history.isTruncationSavedIn(w.version, newer) {
-				c.punchGaps(foreign, min(size, keptSize))
-			}
+			c.punchGaps(foreign, min(size, keptSize))
 		case c.size > c.base.Size:
 			size = max(size, ownSize)
 		}

@@ -84,8 +84,8 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 		}
 	}
 	saveTime := time.Now()
-	// Compaction adds unchanged bytes to the commit, which a merge would apply too, and dropMergedBytes would keep.
-	w.uploadAndRewrite(ctx, options.LockedRanges == nil && !w.history.hasMergedBeforeWrites)
+	// Compaction adds unchanged bytes to the commit, which a merge would apply too.
+	w.uploadAndRewrite(ctx, options.LockedRanges == nil)
 	if err := w.flushBuffers(ctx); err != nil {
 		return nil, err
 	}
@@ -138,8 +138,8 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	if plan.parentID != w.version.ID {
 		w.keepReplacedContentLocked()
 	}
-	w.history.hasMergedBeforeWrites = (w.history.truncatedID != 0 || w.history.hasTruncatedEmptyVersion) &&
-		!w.history.hasWrite && (w.history.hasMergedBeforeWrites || plan.parentID != w.version.ID)
+	w.history.hasMergedBeforeWrites = w.history.hasTruncatedEmptyVersion && !w.history.hasWrite &&
+		(w.history.hasMergedBeforeWrites || plan.parentID != w.version.ID)
 	w.hasReadBase.Store(false)
 	w.recordSavedRangesLocked(plan.save)
 	defer plan.base.retain().release()
@@ -183,10 +183,11 @@ type commitPlan struct {
 	parent   Version
 	options  SaveOptions
 	save     *namespacepb.Save
-	history  writeHistory
 	isAppend bool
-	// isSizedFirst is changeSummary.isSizedFirst, and hasReadBase is Writer.hasReadBase.
-	isSizedFirst, hasReadBase bool
+	// isSizedFirst is changeSummary.isSizedFirst.
+	isSizedFirst bool
+	// hasUnreadMergedBytes is set if all bytes of base are those of other writers, which this one has not read.
+	hasUnreadMergedBytes bool
 	// preservesBase is set if the extents below base.Size change no byte.
 	preservesBase  bool
 	keepSize, size int64
@@ -221,14 +222,14 @@ func (w *Writer) planCommit(options SaveOptions) *commitPlan {
 		parent:        w.version,
 		options:       options,
 		save:          w.describeSaveLocked(options),
-		history:       w.history,
 		isAppend:      !w.changes.hasPositionalChange,
 		isSizedFirst:  w.changes.isSizedFirst,
-		hasReadBase:   w.hasReadBase.Load(),
 		preservesBase: !w.changes.overwritesBase,
 		keepSize:      w.content.keepSize,
 		size:          size,
 		extents:       w.content.overlay.listExtents(0, size),
+
+		hasUnreadMergedBytes: w.history.hasMergedBeforeWrites && !w.hasReadBase.Load(),
 	}
 }
 

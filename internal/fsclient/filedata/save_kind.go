@@ -12,7 +12,7 @@ import (
 
 // ErrUndoesSave is the permanent failure of a partial update that conflicts with another client's save.
 var ErrUndoesSave = fmt.Errorf("the changes would undo a save of another mount or client; parallel writers must "+
-	"write disjoint ranges, or lock them with fcntl: %w", syscall.EIO)
+	"write disjoint ranges and not truncate the file to 0, or lock the ranges with fcntl: %w", syscall.EIO)
 
 // maxSavedRanges bounds writeHistory.savedRanges. A writer that exceeds it may be taken for a partial updater.
 const maxSavedRanges = 1024
@@ -23,16 +23,12 @@ type writeHistory struct {
 	isRewriter bool
 	// isTruncator is set by O_TRUNC, and by the truncation of a nonempty file to 0.
 	isTruncator bool
-	// truncatedID is the version that a mergeable truncation has emptied, or 0.
-	truncatedID uint64
 	// hasWrite is set by any change but a truncation.
 	hasWrite bool
 	// hasTruncatedEmptyVersion is set by a truncation to 0 of a file that was empty already.
 	hasTruncatedEmptyVersion bool
-	// hasMergedBeforeWrites is set from a merge of either truncation without any write, until the next save of a write.
+	// hasMergedBeforeWrites is set from a merge of that truncation without any write, until the next save of a write.
 	hasMergedBeforeWrites bool
-	// ownSize is the size that the last truncation and the later changes give, without any merge.
-	ownSize int64
 	// wasNonempty is set if the file had data, and not only a hole, at first.
 	wasNonempty bool
 	// hadSize is also set for a hole. Only then savedRanges has the lowest ranges that were saved.
@@ -52,7 +48,7 @@ func (w *Writer) MarkRewriter() {
 }
 
 func (h *writeHistory) recordTruncationToZero() {
-	h.isRewriter, h.isTruncator, h.truncatedID, h.hasMergedBeforeWrites = true, true, 0, false
+	h.isRewriter, h.isTruncator, h.hasMergedBeforeWrites = true, true, false
 }
 
 // ResetWriteHistory makes later saves independent of the saved changes, as after a new open.

@@ -63,9 +63,6 @@ func (v Version) HasNoRewriteAfter(older Version) bool {
 	return v.record.GetLastRewrite() != 0 && v.record.GetLastRewrite() <= older.ID
 }
 
-// hasRewriteAfter reports whether v is known to derive from a version after older that kept no byte of its base.
-func (v Version) hasRewriteAfter(older Version) bool { return v.record.GetLastRewrite() > older.ID }
-
 // openVersion is a version that handles use: its block list, fetched page by
 // page, and its protection from garbage collection.
 type openVersion struct {

@@ -108,12 +108,8 @@ type Status struct {
 	HasOnlyExtension bool
 	// HasFailed is set if the changes can no longer be saved.
 	HasFailed bool
-	// HasWritten is set if the writer has made any change but a truncation, saved or not.
-	HasWritten bool
 	// IsTruncator is set if the writer has used O_TRUNC, or truncated a nonempty file to 0.
 	IsTruncator bool
-	// HasMergeableTruncation is set from MarkMergeableTruncation on.
-	HasMergeableTruncation bool
 }
 
 // OpenWriter returns a clean working copy of version. It fails like OpenReader.
@@ -158,10 +154,7 @@ func (w *Writer) GetStatus() Status {
 		HasPositionalChange: w.changes.hasPositionalChange,
 		HasOnlyTruncation:   w.changes.isDirty && (w.content.size == 0 || isPrefix),
 		HasOnlyExtension:    !w.changes.overwritesBase && c.size > w.version.Size && c.overlay.dataBytes == 0,
-
-		HasWritten:             w.history.hasWrite,
-		IsTruncator:            w.history.isTruncator,
-		HasMergeableTruncation: w.history.truncatedID != 0,
+		IsTruncator:         w.history.isTruncator,
 	}
 }
 
@@ -226,7 +219,6 @@ func (w *Writer) Truncate(ctx context.Context, size int64) error {
 		return w.err
 	}
 	w.recordChangeLocked(size, math.MaxInt64, changePositional)
-	w.history.ownSize = size
 	if size == 0 && w.version.Size == 0 && !w.history.isTruncator {
 		w.history.hasTruncatedEmptyVersion = true
 	}
@@ -299,9 +291,7 @@ func (w *Writer) recordChangeLocked(offset, end int64, kind changeKind) {
 		w.detachLiveViewLocked()
 	}
 	w.isUsed.Store(true)
-	if end != math.MaxInt64 {
-		w.history.hasWrite, w.history.ownSize = true, max(w.history.ownSize, end)
-	}
+	w.history.hasWrite = w.history.hasWrite || end != math.MaxInt64
 	w.changes.isDirty, w.changes.isInHistory = true, false
 	w.changes.modifyTime = w.store.options.Clock.Now()
 	w.changes.overwritesBase = w.changes.overwritesBase || offset < w.version.Size

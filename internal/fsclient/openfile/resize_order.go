@@ -61,16 +61,13 @@ func (w *workingCopy) dropsResizeLocked(baseID uint64) bool {
 	if w.status.Base.ID == newest.ID {
 		return w.edits.hasWrite && w.status.Size < newest.Size
 	}
-	// After another client's save, the shard merges or refuses the changes of all writers but rewriters.
-	_, decision := f.saves.findForeignRanges(new(writeSet), baseID, newest.ID)
-	if decision == replaceMissedSaves && w.status.HasMergeableTruncation {
-		return false
-	}
 	baseSize, written := w.status.Base.Size, w.writeSet.getWrittenRanges()
 	if len(truncations) > 0 && truncations[0].offset == 0 ||
 		baseSize > 0 && len(written) > 0 && written[0].Start == 0 && written[0].End >= baseSize {
 		return !resize.isEmpty // Both are rewrites then, of which the last save wins.
 	}
+	// After another client's save, the shard merges or refuses the changes of all writers but rewriters.
+	_, decision := f.saves.findForeignRanges(new(writeSet), baseID, newest.ID)
 	return decision != replaceMissedSaves
 }
 

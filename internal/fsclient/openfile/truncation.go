@@ -2,7 +2,6 @@ package openfile
 
 import (
 	"context"
-	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -81,8 +80,7 @@ func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 		if err := w.prepareResize(ctx, size); err != nil {
 			return err
 		}
-		isMergeable, err := w.prepareTruncationToZero(ctx, h, size)
-		if err != nil {
+		if err := w.prepareTruncationToZero(ctx, h, size); err != nil {
 			return err
 		}
 		// The stores to a mapping cannot fail, so the call that makes room for them reserves their quota.
@@ -92,9 +90,7 @@ func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 				return err
 			}
 		}
-		if err = w.truncate(ctx, size); err == nil && isMergeable {
-			w.writer.MarkMergeableTruncation()
-		}
+		err := w.truncate(ctx, size)
 		// The call changes no byte of w, but it removes what other writers have added.
 		if err == nil && size == previous.Size && size < toVersion(f.GetState()).Size {
 			w.writeSet.addTruncation(size, f.editSequence.Add(1))
@@ -119,29 +115,26 @@ func (w *workingCopy) prepareResize(ctx context.Context, size int64) error {
 	})
 }
 
-// prepareTruncationToZero precedes a truncation of w through h, and does nothing unless size is 0. It reports whether h
-// may be one of several parallel writers that empty the newest version. If w is empty and that version is not, it
-// makes h a rewriter, because a save without a change would merge. The caller holds w.mu.
-func (w *workingCopy) prepareTruncationToZero(ctx context.Context, h *Handle, size int64) (isMergeable bool, _ error) {
+// prepareTruncationToZero precedes a truncation of w through h, and does nothing unless size is 0. If w is empty and
+// the newest version is not, it makes h a rewriter, because a save without a change would merge. The caller holds w.mu.
+func (w *workingCopy) prepareTruncationToZero(ctx context.Context, h *Handle, size int64) error {
 	f, status := w.file, w.writer.GetStatus()
-	isPrivate := !f.table.isGateway && !h.sharesCopy && h.flags&syscall.O_APPEND == 0
 	mayBeOutdated := status.Size == 0 && (f.table.isGateway || !h.sharesCopy && !status.IsTruncator)
-	isMergeable = isPrivate && status.Size > 0 && status.Base.Size > 0 && !status.HasWritten && !status.IsTruncator
-	if size > 0 || !mayBeOutdated && !isMergeable {
-		return false, nil
+	if size > 0 || !mayBeOutdated {
+		return nil
 	}
 	if status.Used || f.table.isGateway { // Any other copy has just followed the newest version.
 		if err := f.retryDuringOutage(ctx, func() error { return f.Refresh(ctx) }); err != nil {
-			return false, err
+			return err
 		}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if mayBeOutdated && f.newest.Attributes.Size > 0 && f.getNewestIDLocked() > status.Base.ID {
+	if f.newest.Attributes.Size > 0 && f.getNewestIDLocked() > status.Base.ID {
 		w.recordGatewayEditorLocked(h, true)
 		w.writer.MarkRewriter()
 	}
-	return isMergeable && (!status.Used || f.getNewestIDLocked() == status.Base.ID), nil
+	return nil
 }
 
 // hasOnlySizedNewFile reports whether a mount's only change is to extend a new file by a hole. That conflicts with no
