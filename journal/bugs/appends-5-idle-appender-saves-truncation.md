@@ -7,7 +7,8 @@
 - **Rejected:** delaying the save until the first `fstat` or `SEEK_END`. Python's `open` calls both.
 - **Failed attempt:** the open saved nothing, its clean working copy omitted the truncated bytes, and the first append saved the truncation.
   That kept the previous version, but was undone because of [truncations-3](truncations-3-observed-truncation-undone.md).
-- **Left to try:** keep the save, and commit the previous version again after the refusal.
+- **Rejected, not built:** keeping the save, and committing the previous version again after the refusal, even only if the empty version is still the newest.
+  An appender on any mount may have seen the size 0 and not written yet. No commit shows that, and its header would follow the old bytes.
 - **Test:** `TestSizeChangesBesideOtherOpens/RefusedRewriteBesideIdleAppenderKeepsVersion`, expected to fail.
 
 ## Proof of impossibility

@@ -23,3 +23,13 @@ One unused `Writer` per save on a gateway.
 ## Test
 
 `TestHandlesOfOneFile/MergeMovesOnlyWriters`.
+
+## Writable handles (open)
+
+Such a handle must see the other SMB clients' writes, and must not see the other mount's bytes. Neither existing version is both. Three designs were examined, and none was built:
+
+| Design | Why not |
+| --- | --- |
+| Split off the handles that have read but not written | That is the first fix for fewer handles. They would miss the gateway's own writes, as in [mounts-3](mounts-3-gateway-merge-split-writers.md) |
+| Fail their later reads | A client that keeps a document open and reads it again makes the same calls, and works today |
+| Keep a working copy without the merged bytes, and apply each later write to both | Correct, but each merge can add a copy, with its own buffers and reservation, and a handle's first write must join them again |
