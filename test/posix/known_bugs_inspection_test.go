@@ -12,13 +12,18 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
-func TestUninspectedStatOfABindMountIsCurrent(t *testing.T) {
+// startUninspectedCluster starts two mounts that may not trace their callers.
+func startUninspectedCluster(t *testing.T) *testcluster.Cluster {
 	cluster := testcluster.Create(t, localcluster.Spec{
 		Meta: localcluster.Tier{Count: 1}, Storage: localcluster.Tier{Count: 3}, Mount: localcluster.Tier{Count: 2},
 	})
 	prefixMountCommands(t, cluster, "setpriv", "--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace")
 	cluster.StartStoppedNodes()
-	a, b := newFixture(t, cluster).getPaths("file")
+	return cluster
+}
+
+func TestUninspectedStatOfABindMountIsCurrent(t *testing.T) {
+	a, b := newFixture(t, startUninspectedCluster(t)).getPaths("file")
 	saveFile(t, a, "")
 	bound, isStale, size := bindMountFile(t, a), false, int64(0)
 	// A round that takes over 100 ms hides the symptom.

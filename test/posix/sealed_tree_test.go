@@ -380,6 +380,40 @@ func testRefusalAfterAnUnsealAdmitsNoOtherCall(t *testing.T, f fixture) {
 	}
 }
 
+// The mounts cannot inspect their callers, so a refused call on a descriptor looks like one by path.
+func TestUninspectedRefusalAfterAnUnsealAdmitsNoOtherChange(t *testing.T) {
+	f := newFixture(t, startUninspectedCluster(t))
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	a, b := f.getPaths("tree")
+	changes := map[string]func(path string) error{
+		"truncate": func(path string) error { return unix.Truncate(path, 0) },
+		"chmod":    func(path string) error { return unix.Chmod(path, 0o666) },
+		"chown":    func(path string) error { return unix.Chown(path, 1, 1) },
+		"utimes":   func(path string) error { return unix.Utimes(path, nil) },
+	}
+	runShell(t, f.a, `mkdir tree; cd tree; echo old | tee truncate chmod chown utimes same-mode repeated bound`)
+	f.requireSealCommand(t, "seal", a)
+	directory, bound, files := openFile(t, b, unix.O_PATH), bindMountFile(t, b+"/bound"), make(map[string]*os.File)
+	for _, name := range []string{"truncate", "chmod", "chown", "utimes", "same-mode", "repeated"} {
+		files[name] = openFile(t, b+"/"+name, os.O_RDONLY)
+	}
+	f.requireSealCommand(t, "unseal", a)
+	// A refused call by path drops its cached name, so each has its own file.
+	getCachedPath := func(name string) string { return fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), name) }
+	setMode := func(name string) error { return unix.Fchmod(int(files[name].Fd()), 0o600) }
+	for name, change := range changes {
+		assert.NoError(t, change(bound), "the kernel's repetition of %s", name)
+		require.ErrorIs(t, setMode(name), unix.ESTALE, name)
+		assert.ErrorIs(t, change(getCachedPath(name)), unix.ESTALE, name)
+	}
+	require.ErrorIs(t, setMode("repeated"), unix.ESTALE)
+	require.NoError(t, setMode("repeated"))
+
+	require.ErrorIs(t, setMode("same-mode"), unix.ESTALE)
+	expectOutcome(t, "last-2", "ESTALE", "success", formatError(unix.Chmod(getCachedPath("same-mode"), 0o600)))
+}
+
 func testDescriptorCallIsRefusedOnceAfterAnUnseal(t *testing.T, f fixture) {
 	a, b := f.getPaths("tree")
 	calls := map[string]func(file, attempt int) error{

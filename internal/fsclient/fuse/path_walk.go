@@ -21,7 +21,7 @@ func (fs *fileSystem) beginPathRequest(header *fuse.InHeader) (*requestContext, 
 	switch header.Opcode {
 	case requestloop.OpcodeUnlink, requestloop.OpcodeRmdir, requestloop.OpcodeRename, requestloop.OpcodeRename2,
 		requestloop.OpcodeSetXattr, requestloop.OpcodeRemoveXattr, requestloop.OpcodeAccess:
-		return ctx, n, fs.checkCachedPathOnce(ctx, n)
+		return ctx, n, fs.checkCachedPathOnce(ctx, n, attributeChange{})
 	}
 	return ctx, n, nil
 }

@@ -159,12 +159,13 @@ func (n *kernelNode) checkCachedPath(ctx context.Context) error {
 // checkCachedPathOnce is checkCachedPath, except that it admits the repetition of a call for a file. The kernel sends a
 // LOOKUP for each component of that second path walk, and a directory of an ended seal refuses it. The repetition
 // therefore reaches n only through a bind mount or a link in /proc, which need no permission on its ancestors.
-func (fs *fileSystem) checkCachedPathOnce(ctx *requestContext, n *kernelNode) error {
+// change is zero unless the request is a SETATTR.
+func (fs *fileSystem) checkCachedPathOnce(ctx *requestContext, n *kernelNode, change attributeChange) error {
 	err := n.checkCachedPath(ctx)
 	if n.view == nil || !errors.Is(err, syscall.ESTALE) {
 		return err
 	}
-	request := refusedRequest{n.id, ctx.opcode, systemcall.Wait(int(ctx.thread))}
+	request := refusedRequest{n.id, ctx.opcode, change, systemcall.Wait(int(ctx.thread))}
 	// Only the program repeats a call on a descriptor, with any registers and in any thread. It uses no cached entry.
 	if request.call.AccessesAttributesByDescriptor() {
 		if n.hasRefusedDescriptorCall.Swap(true) {
@@ -187,7 +188,21 @@ func (fs *fileSystem) checkCachedPathOnce(ctx *requestContext, n *kernelNode) er
 type refusedRequest struct {
 	node   nodeID
 	opcode uint32
+	change attributeChange
 	call   systemcall.Call
+}
+
+// attributeChange has the arguments of a SETATTR, which tell calls apart even if the mount cannot read the registers.
+// It omits the values of times, because the kernel reads the clock for each repetition.
+type attributeChange struct {
+	setFields, mode, uid, gid uint32
+	size                      uint64
+}
+
+func describeAttributeChange(input *fuse.SetAttrIn) attributeChange {
+	const comparedFields = fuse.FATTR_MODE | fuse.FATTR_UID | fuse.FATTR_GID | fuse.FATTR_SIZE | fuse.FATTR_ATIME |
+		fuse.FATTR_MTIME
+	return attributeChange{input.Valid & comparedFields, input.Mode, input.Uid, input.Gid, input.Size}
 }
 
 // forgetRefusedRequest runs after a failed LOOKUP, which ends the repetition that checkCachedPathOnce would admit.
@@ -249,7 +264,7 @@ func (fs *fileSystem) openSealedFile(
 		return fuse.OK, false
 	}
 	epoch := fs.client.Session.GetEpoch()
-	if err := fs.checkCachedPathOnce(ctx, n); err != nil {
+	if err := fs.checkCachedPathOnce(ctx, n, attributeChange{}); err != nil {
 		if errors.Is(err, syscall.ESTALE) { // The kernel repeats the path walk with a LOOKUP for each component.
 			fs.finishPathWalk(threadID(input.Pid), getNodeRequest(int(input.Flags)))
 		}

@@ -18,7 +18,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	defer ctx.finish()
 	handleID, hasHandle := input.GetFh()
 	if err == nil && !hasHandle {
-		err = fs.checkCachedPathOnce(ctx, n)
+		err = fs.checkCachedPathOnce(ctx, n, describeAttributeChange(input))
 	}
 	if err != nil {
 		return fs.toStatus(err)

@@ -32,7 +32,7 @@ func (fs *fileSystem) GetXAttr(
 		fs.checkAccess(header, attributes, namespacepb.AccessRead) == nil {
 		return 0, fuse.ENODATA
 	}
-	if err := fs.checkCachedPathOnce(ctx, n); err != nil {
+	if err := fs.checkCachedPathOnce(ctx, n, attributeChange{}); err != nil {
 		return 0, fs.toStatus(err)
 	}
 	value, err := fs.client.Meta.GetXattr(ctx, fs.getCaller(header), n.inode.number, name)
