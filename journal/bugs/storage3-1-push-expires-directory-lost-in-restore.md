@@ -8,6 +8,16 @@
   that is at least as old. Otherwise the push gives those roots a series number of their own, which no inode has.
 - **Rejected.** Raising the inode counters at a restore, as `declare-lost` does. That does not help clusters that are restored already, and the same
   floor tells a shard whether it needs a recovery.
-- **Cost.** If a directory had no snapshot at the backup, its snapshots from before the restore stay until `mirror delete`. Restoring an older backup,
-  pushing, and then restoring a newer one can still confuse two directories.
+- **Cost.** If a directory had no snapshot at the backup, its snapshots from before the restore stay until `mirror delete`.
 - **Test.** `TestMirrorKeepsDirectoryWhoseInodeNumberIsReusedAfterARestore`
+
+## An older backup, a push, and then a newer backup
+
+- **Cause.** The newer backup's directory is older than the roots that the other restore has pushed with its number, so it passed the test of age.
+- **Fix.** The roots are the directory's if one has the time of one of its snapshots or pushes. Its age counts only for roots with its own path.
+- **Rejected.** Requiring a common time always. After any restore, `--keep` would then leave the snapshots of every directory whose common one has expired.
+  A random ID in each series would be exact, but changes the stored format, and existing roots lack it.
+- **Cost.** If a directory was renamed after the backup, and pushed until the common snapshot expired, those snapshots stay under that path until
+  `mirror delete`, and `erase` finds files in them only by that path or by their blocks. Two directories with both one number and one path count as one,
+  as if the first had been deleted there. Older commands still have the bug.
+- **Test.** `TestMirrorKeepsDirectoryWhoseInodeNumberANewerBackupHas`

@@ -127,31 +127,58 @@ func TestMirrorExpiresOnlyDirectoriesThatWereDeletedAtThePushedPath(t *testing.T
 	}
 }
 
+// pushNewDirectory creates a directory at path with the snapshot "final", and pushes it with --keep 1.
+func (f mirrorFixture) pushNewDirectory(path string) (digest string, inode uint64) {
+	writeFiles(f.t, f.files, path, 1)
+	digest = f.createSnapshot(path, "final")
+	f.requireMirror("push", path, "TARGET", "--keep", "1")
+	info, err := f.files.Stat(f.t.Context(), path)
+	require.NoError(f.t, err)
+	return digest, info.Sys().(*client.Attributes).Inode
+}
+
+func TestMirrorKeepsDirectoryWhoseInodeNumberANewerBackupHas(t *testing.T) {
+	f, ctx := startMirrorFixture(t), t.Context()
+	restoreBackup := func(path string) {
+		require.NoError(t, f.files.Close())
+		f.restoreBackup(path)
+		f.files = f.Connect(t)
+	}
+	require.NoError(t, f.files.MkdirAll(ctx, "/lab/runs", 0o755))
+	olderPath, _ := f.createBackup()
+	_, inode := f.pushNewDirectory("/lab/runs/restored")
+	newerPath, _ := f.createBackup()
+	restoreBackup(olderPath)
+	lostDigest, lostInode := f.pushNewDirectory("/lab/runs/lost")
+	require.Equal(t, inode, lostInode)
+	restoreBackup(newerPath)
+
+	for _, name := range []string{"monday", "tuesday"} {
+		restoredDigest := f.createSnapshot("/lab/runs/restored", name)
+		f.requireMirror("push", "/lab/runs/restored", "TARGET", "--keep", "1")
+		require.Equal(t, []string{"final", "final", name}, f.listMirroredNames())
+		f.requireRestoredDigest(restoredDigest, "--path", "/lab/runs/restored")
+	}
+	f.requireRestoredDigest(lostDigest, "--path", "/lab/runs/lost")
+}
+
 func TestMirrorKeepsDirectoryWhoseInodeNumberIsReusedAfterARestore(t *testing.T) {
 	f, ctx := startMirrorFixture(t), t.Context()
-	createRun := func(path string) (digest string, inode uint64) {
-		writeFiles(t, f.files, path, 1)
-		digest = f.createSnapshot(path, "final")
-		f.requireMirror("push", path, "TARGET", "--keep", "1")
-		info, err := f.files.Stat(ctx, path)
-		require.NoError(t, err)
-		return digest, info.Sys().(*client.Attributes).Inode
-	}
 	f.pushNewFile("monday")
 	require.NoError(t, f.files.MkdirAll(ctx, "/lab/runs", 0o755))
 	backupPath, _ := f.createBackup()
 	f.pushNewFile("tuesday", "--keep", "1")
-	lostDigest, lostInode := createRun("/lab/runs/lost")
+	lostDigest, lostInode := f.pushNewDirectory("/lab/runs/lost")
 	require.NoError(t, f.files.Close())
 	f.replaceMetadataNodes()
 	f.RequireCommand("backup", "restore", backupPath)
 	f.StartStoppedNodes()
 	f.files = f.Connect(t)
 
-	_, inode := createRun("/lab/runs/new")
+	_, inode := f.pushNewDirectory("/lab/runs/new")
 	require.Equal(t, lostInode, inode)
 	f.requireRestoredDigest(lostDigest, "--path", "/lab/runs/lost")
-	recreatedDigest, _ := createRun("/lab/runs/lost")
+	recreatedDigest, _ := f.pushNewDirectory("/lab/runs/lost")
 	f.requireRestoredDigest(recreatedDigest, "--path", "/lab/runs/lost")
 	f.pushNewFile("wednesday", "--keep", "1")
 	require.Equal(t, []string{"final", "final", "final", "wednesday"}, f.listMirroredNames())

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -105,18 +106,38 @@ func (p *pusher) updateOwnership(ctx context.Context, roots []Root) (adoptedCoun
 	return p.adoptRoots(ctx, roots)
 }
 
-// detachLostRoots moves the roots with the inode number of series to a series of their own, unless that directory
-// is known to be older than the newest of them. A restored cluster reuses the inode numbers that its backup lacks.
+// hasSameDirectory reports whether roots, which precede the cluster's restore, are snapshots of the directory of
+// series. A time that both have proves that. An earlier time does not: a cluster that was restored from an older backup
+// can have pushed roots. They then count only as later snapshots of the same path.
+func (p *pusher) hasSameDirectory(roots []Root, series *snapshotpb.Series) bool {
+	var knownTimesNs []int64
+	for _, snapshot := range series.Snapshots {
+		knownTimesNs = append(knownTimesNs, snapshot.TimeNs)
+	}
+	for _, record := range series.Mirrors {
+		if record.PushedTimeNs > 0 {
+			knownTimesNs = append(knownTimesNs, record.PushedTimeNs)
+		}
+	}
+	newest := roots[len(roots)-1]
+	hasSamePath := bytes.Equal(newest.Path, series.Path) ||
+		series.Directory == p.presentDirectory && string(newest.Path) == p.Path
+	if hasSamePath && len(knownTimesNs) > 0 && slices.Min(knownTimesNs) <= newest.Snapshot.TimeNs {
+		return true
+	}
+	return slices.ContainsFunc(roots, func(root Root) bool {
+		return slices.Contains(knownTimesNs, root.Snapshot.TimeNs)
+	})
+}
+
+// detachLostRoots moves the roots with the inode number of series to a series of their own, unless they are known to
+// be of that directory. A restored cluster reuses the inode numbers that its backup lacks.
 func (p *pusher) detachLostRoots(ctx context.Context, roots []Root, series *snapshotpb.Series) error {
 	if roots = p.listSeriesRoots(roots, series.Directory); len(roots) == 0 {
 		return nil
 	}
 	newestTimeNs := roots[len(roots)-1].Snapshot.TimeNs
-	if newestTimeNs >= p.restoredNs || series.Directory == uint64(newestTimeNs) ||
-		len(series.Snapshots) > 0 && series.Snapshots[0].TimeNs <= newestTimeNs ||
-		slices.ContainsFunc(series.Mirrors, func(record *snapshotpb.Mirror) bool {
-			return record.PushedTimeNs > 0 && record.PushedTimeNs <= newestTimeNs
-		}) {
+	if newestTimeNs >= p.restoredNs || series.Directory == uint64(newestTimeNs) || p.hasSameDirectory(roots, series) {
 		return nil
 	}
 	for _, root := range roots {
