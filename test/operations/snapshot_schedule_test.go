@@ -17,6 +17,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/snapshot"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/snapshotpb"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -110,13 +111,10 @@ func TestOwnersSnapshotsLeaveRoomForTheSchedule(t *testing.T) {
 	require.Equal(t, 1, decodeOutput[snapshot.RunResult](t, f.RequireCommand("snapshot", "run", "--json")).CreatedCount)
 }
 
-func TestSnapshotIsCreatedAfterOneThatHasLostItsTree(t *testing.T) {
-	f := startFixture(t, 3)
-	files, ctx := f.Connect(t), t.Context()
-	writeFiles(t, files, "/data", 1)
-	f.RequireCommand("snapshot", "create", "/data", "lost")
-	store, directory := snapshot.NewStore(clientcore.Get(files)), lookupTopDirectory(t, files, "data")
-	series, err := store.ReadSeries(ctx, directory)
+// newStoreWithoutTree returns a store that finds no top tree block of the oldest snapshot of directory.
+func newStoreWithoutTree(t *testing.T, files *client.Client, directory uint64) *snapshot.Store {
+	store := snapshot.NewStore(clientcore.Get(files))
+	series, err := store.ReadSeries(t.Context(), directory)
 	require.NoError(t, err)
 	readNode := store.ReadNode
 	store.ReadNode = func(ctx context.Context, reference *snapshotpb.BlockReference) (*snapshotpb.Node, error) {
@@ -125,8 +123,18 @@ func TestSnapshotIsCreatedAfterOneThatHasLostItsTree(t *testing.T) {
 		}
 		return readNode(ctx, reference)
 	}
+	return store
+}
+
+func TestSnapshotIsCreatedAfterOneThatHasLostItsTree(t *testing.T) {
+	f := startFixture(t, 3)
+	files, ctx := f.Connect(t), t.Context()
+	writeFiles(t, files, "/data", 1)
+	f.RequireCommand("snapshot", "create", "/data", "lost")
+	directory := lookupTopDirectory(t, files, "data")
+	store := newStoreWithoutTree(t, files, directory)
 	writeFiles(t, files, "/data/added", 1)
-	_, err = store.CreateSnapshot(ctx, snapshot.Request{Directory: directory, Path: "/data", Name: "new"})
+	_, err := store.CreateSnapshot(ctx, snapshot.Request{Directory: directory, Path: "/data", Name: "new"})
 	require.NoError(t, err)
 
 	expectedDigest := f.computeDigest("/data")
@@ -135,6 +143,17 @@ func TestSnapshotIsCreatedAfterOneThatHasLostItsTree(t *testing.T) {
 	f.collectGarbage("--retention", "0s")
 	f.RequireCommand("snapshot", "restore", "/data", "new", "--to", "/copy")
 	require.Equal(t, expectedDigest, f.computeDigest("/copy"))
+
+	files = f.Connect(t)
+	store, tree := newStoreWithoutTree(t, files, directory), clientcore.GetTree(files).AsRoot()
+	f.scheduleOnce("/data")
+	result, err := store.RunSchedules(ctx, tree)
+	require.Equal(t, 1, result.CreatedCount)
+	knownbug.ExpectFailure(t, "storage3-6", err != nil, "a schedule fails beside a snapshot without its tree")
+	require.ErrorContains(t, err, `snapshot "lost" lacks a block of its tree`)
+	require.NoError(t, store.DeleteSnapshots(ctx, directory, "lost"))
+	_, err = store.RunSchedules(ctx, tree)
+	require.NoError(t, err)
 }
 
 func TestScheduleIgnoresOtherSnapshotWithItsName(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
@@ -67,7 +68,10 @@ func (w *markWriter) addTree(ctx context.Context, previousRoot, root *snapshotpb
 func (w *markWriter) addSnapshots(ctx context.Context, snapshots []*snapshotpb.Snapshot) error {
 	var previousRoot *snapshotpb.Entry
 	for _, snapshot := range snapshots {
-		if err := w.addTree(ctx, previousRoot, snapshot.Root); err != nil {
+		if err := w.addTree(ctx, previousRoot, snapshot.Root); fserr.Is(err, fserr.NotFound) {
+			return fmt.Errorf("snapshot %q lacks a block of its tree; unless a storage node with that block will "+
+				"return, remove it with 'vulcan snapshot delete': %w", snapshot.Name, err)
+		} else if err != nil {
 			return err
 		}
 		previousRoot = snapshot.Root
