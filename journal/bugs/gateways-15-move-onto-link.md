@@ -22,8 +22,9 @@
   `TestMoveOntoALinkThroughTwoGatewaysKeepsTheFile`.
 - **Regression,** found by an independent model before any release: after any listing of a link, `aws s3 rm` and a new put of its target, or
   `rclone sync --backup-dir`, left a stale copy in its place. A listed link now counts only if the target's directory was listed within a minute of
-  it, and the target was not copied. `rclone delete` just after a listing of the links still sends the requests of a move.
-  `TestListedLinkFollowsATargetThatIsReplacedWithoutAMoveOntoIt` shows it.
+  it, and the target was not copied. `rclone delete` just after a listing of the links still sends the requests of a move
+  (regateways-4, the expected failure `TestListedLinkFollowsATargetThatIsListedAndDeleted`), so keeping the link would lose the file of that move.
+  `TestListedLinkFollowsATargetThatIsReplacedWithoutAMoveOntoIt` shows the regression.
 - **Second regression** (regateways-9): the delete compared the times of the last two listings, so another listing of the source during a long move
   made its remaining deletes lose files. The later of the two listings now records the link for a day.
   `TestListingDuringALongMoveKeepsItsDestinations` shows it.

@@ -67,6 +67,17 @@ func TestMoveOntoALinkThroughTwoGatewaysKeepsTheFile(t *testing.T) {
 	knownbug.ExpectFailure(t, "gateways-15", getErrorCode(err) == "NoSuchKey", "the delete has removed the only copy")
 }
 
+func TestListedLinkFollowsATargetThatIsListedAndDeleted(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(f.putObject("published/", ""), f.putObject("work/sample", "deleted"),
+		f.files.Symlink(t.Context(), "../work/sample", "published/sample"))
+	f.listKeys("published/", "/", 1000)
+	f.listKeys("work/", "/", 1000)
+	f.requireSuccess(f.deleteObject("work/sample"))
+	_, _, err := f.getObject("published/sample")
+	knownbug.ExpectFailure(t, "regateways-4", err == nil, "the link has become a copy of the deleted bytes")
+}
+
 func TestPutWithAPrivateACLIsPrivate(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucketName, Key: new("file"), ACL: "private"})
