@@ -25,6 +25,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fairqueue"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/incarnation"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/clientcore"
@@ -94,8 +95,11 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	endpoint.Pool.SetDefaultUser(fairqueue.NewUser(uint32(os.Geteuid())))
-	selector := incarnation.Selector{Endpoint: endpoint, Addresses: file.MetaAddresses, Logger: options.Logger}
-	if err := selector.BindCommand(ctx); err != nil {
+	selector := incarnation.Selector{
+		Endpoint: endpoint, Addresses: file.MetaAddresses, IsClient: true, Logger: options.Logger,
+	}
+	timeout := cmp.Or(options.Timeout, file.Client.Timeout.Duration, leaderclient.DefaultTimeout)
+	if err := selector.BindClient(ctx, timeout); err != nil {
 		endpoint.Close()
 		return nil, treeclient.ConvertError(err)
 	}

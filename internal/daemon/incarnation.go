@@ -26,9 +26,11 @@ const incarnationProbeInterval = 2 * time.Second
 
 // bindToCurrentIncarnation binds the endpoint to the metadata that SelectHeader returns, and waits for that
 // until waitCtx ends. It then records the incarnation that the process uses, unless ctx ends first.
-func (p *process) bindToCurrentIncarnation(ctx, waitCtx context.Context) error {
+func (p *process) bindToCurrentIncarnation(ctx, waitCtx context.Context, isClient bool) error {
 	p.setIncarnationFileMode()
-	selector := incarnation.Selector{Endpoint: p.endpoint, Addresses: p.file.MetaAddresses, Logger: p.logger}
+	selector := incarnation.Selector{
+		Endpoint: p.endpoint, Addresses: p.file.MetaAddresses, IsClient: isClient, Logger: p.logger,
+	}
 	header, err := selector.SelectHeader(waitCtx)
 	for ; err != nil; header, err = selector.SelectHeader(waitCtx) {
 		p.logger.Warn("cannot select the metadata", "error", err)

@@ -69,7 +69,7 @@ func RunMount(ctx context.Context, file *config.File, options MountOptions) erro
 		bindTimeout := cmp.Or(file.Client.Timeout.Duration, leaderclient.DefaultTimeout)
 		bindCtx, stopBinding := context.WithTimeout(ctx, bindTimeout)
 		defer stopBinding()
-		if err := p.bindToCurrentIncarnation(ctx, bindCtx); err != nil {
+		if err := p.bindToCurrentIncarnation(ctx, bindCtx, true); err != nil {
 			return err
 		}
 		clientOptions := fsclient.NewOptions(file, p.endpoint)

@@ -26,7 +26,7 @@ func runStorageNode(ctx context.Context, file *config.File) error {
 		if err := p.persistRevocations(ctx); err != nil {
 			return nil, err
 		}
-		if err := p.bindToCurrentIncarnation(ctx, ctx); err != nil {
+		if err := p.bindToCurrentIncarnation(ctx, ctx, false); err != nil {
 			return nil, err
 		}
 		return storage.Start(storage.Options{

@@ -23,3 +23,19 @@
   `TestCommandBesideATrialRestoreUsesTheWorkingCluster`.
 - **Third fix:** [Storage nodes](../storage-nodes-as-witnesses.md) must confirm the metadata before it opens a session, which covers a process without a record
   (`TestStorageNodesRevealThatMetadataWasReplaced`, `TestMinorityOfStorageNodesRevealsThatMetadataWasReplaced`).
+
+## Clients beside a drill
+
+- **Symptom:** While the working metadata nodes were silent for 2 s, a command or a starting mount used a completed drill at a member's address.
+- **Cause:** Only several answers were compared. The working cluster's storage nodes confirm a drill, because they name no later restore.
+- **Fix:** If at most half of the addresses answer, a client uses a restore that it has no record of only if most storage nodes are up in it. Otherwise it
+  probes again until its timeout. It uses existing calls, so servers of any release serve it.
+- **Rejected:** That rule for storage nodes and administration commands, which must reach a real restore before any storage node has. Refusing
+  sessions in the drill, which could then not be examined.
+- **Cost:** None in a cluster that was never restored. In a restored one, such a client makes one `GetStatus` call, waits while half of the storage nodes are
+  down, and can exceed its timeout by 12 s if there is no leader.
+- **Test:** `TestClientsBesideATrialRestoreWaitForTheWorkingCluster`
+- **Open:** A client that gets no answer to its probe takes the first later one. Probing until a node answers would lock clients out of an overloaded cluster.
+  Lost metadata nodes that return with lost storage nodes get the same messages as without a restore (`TestSaveIsRefusedByLostMetadataWithALostStorageNode`).
+  `backup restore` cannot stop them either, because a drill beside a working cluster makes the same calls. A storage node that waits for its restored
+  metadata could serve its record. That was not built: it would answer other calls with errors before it has opened its disks.

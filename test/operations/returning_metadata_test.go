@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
@@ -193,6 +194,38 @@ func TestCommandBesideATrialRestoreUsesTheWorkingCluster(t *testing.T) {
 		require.Equal(t, "/data/0\n", f.RunCommand("ls", "/data").Stdout)
 		require.Contains(t, f.listNodes(), "meta0")
 	}
+}
+
+func TestClientsBesideATrialRestoreWaitForTheWorkingCluster(t *testing.T) {
+	t.Parallel()
+	f := fixture{testcluster.Start(t, testcluster.Options{StorageCount: 3, MountCount: 1, Configure: configureNode}), t}
+	nodes, mounts := f.ListNodes(localcluster.RoleMeta), f.ListNodes(localcluster.RoleMount)
+	backupPath, _ := f.createBackup()
+	path, files := filepath.Join(f.Mounts[0], "file"), f.Connect(t)
+	require.NoError(t, os.WriteFile(path, []byte("after the backup"), 0o644))
+	writeFiles(t, files, "/data", 1)
+	require.NoError(t, files.Close())
+	require.NoError(t, f.KillNodes(slices.Concat(mounts, nodes[:2])))
+	f.restoreOnLastNode(backupPath)
+	f.editConfig(f.GetAdminConfigPath(), func(file *config.File) {
+		file.MetaAddresses = []string{nodes[2].Address, nodes[0].Address, nodes[1].Address}
+	})
+	options := client.Options{ConfigFile: f.GetAdminConfigPath(), Timeout: time.Second}
+	// A client does not examine a node that needs over 2 s to answer.
+	f.waitUntil("a client refuses the trial restore", func() bool {
+		connected, err := client.Connect(t.Context(), options)
+		if err == nil {
+			_ = connected.Close() // It has no changes to save.
+		}
+		return err != nil && strings.Contains(err.Error(), "a restore that may be a test")
+	})
+	require.Contains(t, f.listNodes(), "meta2", "administration commands must work before the storage nodes start")
+	f.startNodes(mounts)
+	f.waitUntilFileContains(f.GetLogPath(mounts[0]), "a restore that may be a test")
+
+	f.startNodes(nodes[:2])
+	f.waitUntilFileContains(path, "after the backup")
+	f.requireFiles("/data", 1)
 }
 
 // meta3 has no replica of the control group, so it gets its first map from another node.

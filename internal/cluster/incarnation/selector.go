@@ -6,11 +6,14 @@ package incarnation
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -22,11 +25,16 @@ const (
 	commandProbeTimeout    = 2 * time.Second
 )
 
+const clientRetryInterval = 500 * time.Millisecond
+
 // Selector compares the metadata at Addresses.
 type Selector struct {
 	// Endpoint supplies the credentials and the stored incarnation. It makes no call.
 	Endpoint  *rpc.Endpoint
 	Addresses []string
+	// IsClient is set for a process that opens a session. Unlike a storage node or an administration command, it is not
+	// needed to complete a restore, so it can wait until the storage nodes use one.
+	IsClient bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -41,6 +49,9 @@ func (s Selector) SelectHeader(ctx context.Context) (*controlpb.ClusterMap, erro
 		return nil, fmt.Errorf("no metadata node answers: %w", failures)
 	}
 	header, err := s.findActiveHeader(ctx, headers)
+	if err == nil {
+		err = s.checkTrialRestore(ctx, header, answerCount)
+	}
 	if err != nil || 2*answerCount > len(s.Addresses) || header.RestoredNs != 0 {
 		return header, err
 	}
@@ -61,15 +72,44 @@ func (s Selector) BindCommand(ctx context.Context) error {
 	}
 	listCtx, cancel := context.WithTimeout(ctx, commandProbeTimeout)
 	defer cancel()
-	headers, _, _ := s.probeAddresses(listCtx, commandMinorityTimeout) // The command's calls report unreachable nodes.
+	// The command's calls report unreachable nodes.
+	headers, answerCount, _ := s.probeAddresses(listCtx, commandMinorityTimeout)
 	if len(headers) == 0 {
 		return nil
 	}
 	header, err := s.findActiveHeader(ctx, headers)
+	if err == nil {
+		err = s.checkTrialRestore(ctx, header, answerCount)
+	}
 	if err == nil && len(headers) > 1 { // A single answer may come from an obsolete node without a leader.
 		s.Endpoint.BindCluster(header.GetBootstrapID())
 	}
 	return err
+}
+
+// BindClient is BindCommand, but waits for up to timeout while the only metadata that answers may be a trial restore.
+func (s Selector) BindClient(ctx context.Context, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); ; {
+		err := s.BindCommand(ctx)
+		if !fserr.Is(err, fserr.Unavailable) || time.Now().After(deadline) {
+			return err
+		}
+		if !ctxtime.Sleep(ctx, clientRetryInterval) {
+			return errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+// checkTrialRestore fails with the kind Unavailable if a client must not use header, because it may be a trial restore
+// and the working cluster may be at the addresses that did not answer.
+func (s Selector) checkTrialRestore(ctx context.Context, header *controlpb.ClusterMap, answerCount int) error {
+	isNewRestore := header.RestoredNs != 0 && header.DescribeIncarnation() != s.Endpoint.StoredIncarnation.Incarnation
+	if !s.IsClient || 2*answerCount > len(s.Addresses) || !isNewRestore || s.isActive(ctx, header) {
+		return nil
+	}
+	return fserr.New(fserr.Unavailable, "only %d of meta_addresses %v answer, and they serve a restore that may be a "+
+		"test, because it has no leader or lacks most of its storage nodes; start the other nodes, or remove the "+
+		"addresses of lost metadata nodes", answerCount, s.Addresses)
 }
 
 func (s Selector) probeAddresses(
@@ -113,15 +153,18 @@ func (s Selector) findActiveHeader(
 	}) {
 		return headers[0], nil
 	}
-	active := slices.DeleteFunc(headers, func(header *controlpb.ClusterMap) bool {
-		upAddresses, nodeCount := s.listUpStorageAddresses(ctx, header)
-		return 2*len(upAddresses) <= nodeCount
-	})
+	active := slices.DeleteFunc(headers, func(header *controlpb.ClusterMap) bool { return !s.isActive(ctx, header) })
 	if len(active) != 1 {
 		return nil, fmt.Errorf("meta_addresses %v serve different restores or clusters, and %d of them have most "+
 			"of their storage nodes, expected 1; stop the obsolete metadata nodes", s.Addresses, len(active))
 	}
 	return active[0], nil
+}
+
+// isActive reports whether most storage nodes of the incarnation of header are up in it.
+func (s Selector) isActive(ctx context.Context, header *controlpb.ClusterMap) bool {
+	upAddresses, nodeCount := s.listUpStorageAddresses(ctx, header)
+	return 2*len(upAddresses) > nodeCount
 }
 
 // HasLostStorageNodes reports whether most of the nodes at storageAddresses use the incarnation of header.
