@@ -28,3 +28,7 @@ This list is from reading the code. `declare-lost` raises the inode counters, so
 | Audit records | Not changed: only their times tell two files with one number apart |
 - **Regression (last3-2),** found by an independent model: a file that the resume leaves alone still counted as the match of its path, so an incomplete receipt became
   complete. The unmatched paths now stay. `TestResumedErasureStaysIncompleteForAPathThatMatchedNothing` shows it.
+- **A complete receipt beside a returned file (operator4-1),** found by an independent model, also in 0.6.0. A file was replaced by a rename after the backup, and left
+  history. The resume left it at the erased path, and the receipt was complete. The restored cluster cannot tell it from a file that had moved away, so it still
+  stays, but each resume now reports it as a problem. It is no holder, which would stop the erasure of the listed files. That costs a search of the paths
+  with each listing of holders, after a restore only. `TestResumedErasureKeepsFileThatHadItsPathOnlyInTheBackup` shows it.

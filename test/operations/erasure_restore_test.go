@@ -100,8 +100,18 @@ func TestResumedErasureKeepsFileThatHadItsPathOnlyInTheBackup(t *testing.T) {
 	require.Len(t, f.runErase(0, f.erasedPath, "--receipt", f.receiptPath).Files, 1)
 
 	f.restoreAndReleaseBackup(backupPath, backupID)
+	// The restored cluster is the same as if the file had been replaced, and so were a version of the erased path.
+	const incompleteExitCode = 10
+	for range 2 {
+		receipt := f.runErase(incompleteExitCode, "--resume", f.receiptPath)
+		require.Empty(t, receipt.Files)
+		require.Equal(t, []string{f.erasedPath}, listProblems(receipt))
+		require.Equal(t, movedInode, f.getInode(f.erasedPath))
+	}
+	require.NoError(t, f.files.Rename(ctx, f.erasedPath, "/archived"))
+	f.collectGarbage("--retention", "0s")
 	require.Empty(t, f.runErase(0, "--resume", f.receiptPath).Files)
-	require.Equal(t, movedInode, f.getInode(f.erasedPath))
+	require.Equal(t, movedInode, f.getInode("/archived"))
 }
 
 func TestResumedErasureStaysIncompleteForAPathThatMatchedNothing(t *testing.T) {

@@ -26,6 +26,8 @@ const (
 
 	problemUnmatched = "no file has this path in the tree, its history or a snapshot; check its spelling, " +
 		"since the copies and open handles of a file that has left history cannot be found"
+	problemReturned = "a restored backup has another file that had this path before the erasure; erase the path " +
+		"again or, if that file is unrelated, rename it and wait until that history expires; then resume"
 )
 
 // references is what all shards have for some marks or inodes.
@@ -76,12 +78,34 @@ func (e *Erasure) ListHolders(ctx context.Context) error {
 		err = e.addFileHolders(ctx, found.inodes)
 	}
 	if err == nil {
+		err = e.addReturnedFiles(ctx)
+	}
+	if err == nil {
 		err = e.addBackupHolders(ctx, found.backupIDs)
 	}
 	if err == nil {
 		err = e.addTreeHolders(ctx, trees, found.series)
 	}
 	return cmp.Or(err, context.Cause(ctx))
+}
+
+// addReturnedFiles adds a problem for each path at which a later restore has brought back a file that is not erased.
+// Before the erasure, that file was either replaced or renamed, and the restored cluster cannot tell which.
+func (e *Erasure) addReturnedFiles(ctx context.Context) error {
+	startNs := e.Receipt.StartTime.UnixNano()
+	if e.clusterMap.Record().GetRestoredNs() <= startNs {
+		return nil
+	}
+	found := &Receipt{RawPaths: e.Receipt.RawPaths}
+	_, err := newErasure(ctx, e.tree, found, e.options, startNs)
+	erased := e.listInodes()
+	for _, file := range found.Files {
+		outcome := Outcome{"file", file.Path, problemReturned}
+		if !slices.Contains(erased, file.Inode) && !slices.Contains(e.Receipt.Outcomes, outcome) {
+			e.Receipt.Outcomes = append(e.Receipt.Outcomes, outcome)
+		}
+	}
+	return err
 }
 
 func (e *Erasure) addHolder(holder Holder) {
