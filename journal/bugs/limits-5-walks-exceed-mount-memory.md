@@ -20,3 +20,7 @@ dropped, because the cleanup of a refused `clone` would have met it too.
 
 **Tests:** `TestWalkOfALargeDirectoryKeepsOnePage`, `TestWalkOfADeepTreeAllocatesLinearMemory`, `TestWalkOfADeepAndWideTreeLoadsBoundedEntries`,
 `TestCanceledDeepWalkNeedsASmallStackAndOnePath` and `TestWorkThatFillsTheMemoryLimitIsCanceled`.
+
+**Open (mounts-6):** A small command fails when other requests have filled the heap (`TestSmallWorkSucceedsBesideTheMemoryOfOtherRequests`). Go does not
+attribute live memory to a goroutine, and the heap's growth during a command includes that of the other requests. An allowance for each command would let many
+small ones kill the mount, with its unsaved writes. This is reasoned, and was not built.
