@@ -9,6 +9,7 @@ S3 library, which repeats a request for about 10 seconds, and only until its hea
 
 - **One layer repeats requests.** The library sends each once, so `retryingBackend` sees every failed attempt. Each backend says which errors
   are transient. An outage of 15 minutes costs a long restore nothing. Opening gets 10 seconds, so that a wrong address fails soon.
+- **An object that stays unreadable while others are readable is damaged** ([the bug](bugs/operator4-2-unreadable-mirror-object.md)).
 - **The progress timeout is on the connection.** A limit for each request would fail slow links.
 - **A late deletion is waited out.** S3 accepts a signature for 15 minutes, which bounds how late a request can arrive. The options were:
 

@@ -107,6 +107,8 @@ func (b bucket) getObject(ctx context.Context, key string) ([]byte, error) {
 	return readObject(key, body, info.Size)
 }
 
+func (bucket) evictObject(string) {}
+
 func (b bucket) statObject(ctx context.Context, key string) error {
 	_, err := b.client.StatObject(ctx, b.name, b.prefix+key, minio.StatObjectOptions{})
 	return convertS3Error(err)

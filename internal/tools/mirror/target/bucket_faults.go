@@ -20,8 +20,10 @@ const (
 )
 
 var bucketFaults = faultModel{
-	isTransient:  isTransientS3Error,
-	retryTimeout: 15 * time.Minute,
+	isTransient: isTransientS3Error,
+	// MinIO answers 503 for an object with a wrong checksum, or closes the connection within its body.
+	isObjectFault: func(err error) bool { return isTransientS3Error(err) && !isRequestRefused(err) },
+	retryTimeout:  15 * time.Minute,
 	// S3 accepts a signature for 15 minutes. The rest allows for the differences between clocks.
 	requestLifetime: 20 * time.Minute,
 }

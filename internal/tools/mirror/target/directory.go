@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
 )
 
@@ -28,6 +30,9 @@ var directoryFaults = faultModel{retryTimeout: time.Minute, isTransient: func(er
 		syscall.EIO, syscall.ESTALE, syscall.ETIMEDOUT, syscall.EAGAIN, syscall.ENOTCONN, syscall.ECONNRESET,
 		syscall.EHOSTDOWN, syscall.EHOSTUNREACH,
 	}, errno)
+}, isObjectFault: func(err error) bool {
+	// ext4 and XFS give EBADMSG and EUCLEAN for a corrupt inode.
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
 }}
 
 // remoteLocationPattern matches the locations of scp and rclone, and UNC paths.
@@ -120,6 +125,14 @@ func (d directory) getObject(_ context.Context, key string) ([]byte, error) {
 		return nil, err
 	}
 	return readObject(key, file, info.Size())
+}
+
+// evictObject ignores errors, which the next getObject reports.
+func (d directory) evictObject(key string) {
+	if file, err := os.Open(filepath.Join(d.root, key)); err == nil {
+		defer file.Close()
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	}
 }
 
 // statObject syncs the name, because the process that put the object may have been killed before it did.

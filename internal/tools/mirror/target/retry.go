@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/backoff"
-	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 )
 
@@ -27,6 +26,8 @@ var errNotExecuted = errors.New("the request was not executed")
 type faultModel struct {
 	// isTransient reports whether a request that failed with an error can succeed later.
 	isTransient func(error) bool
+	// isObjectFault reports whether damage to one object can be the cause of a read's error.
+	isObjectFault func(error) bool
 	// retryTimeout is how long a request is repeated after its first failure.
 	retryTimeout time.Duration
 	// requestLifetime bounds how long after its failure a request can still take effect.
@@ -39,6 +40,8 @@ type retryingBackend struct {
 	faults faultModel
 	// retryTimeout is openRetryTimeout until Open has succeeded.
 	retryTimeout time.Duration
+	// unreadableKeys has the keys for which getObject has reported a permanent failure.
+	unreadableKeys sync.Map
 
 	mu sync.Mutex
 	// deletionDeadline is the time after which no failed deletion can take effect.
@@ -50,6 +53,10 @@ func newRetryingBackend(inner backend, faults faultModel) *retryingBackend {
 }
 
 func (r *retryingBackend) retryRequest(ctx context.Context, sendRequest func() error) error {
+	return r.retryRequestFor(ctx, r.retryTimeout, sendRequest)
+}
+
+func (r *retryingBackend) retryRequestFor(ctx context.Context, timeout time.Duration, sendRequest func() error) error {
 	var deadline ctxtime.Deadline
 	for retryIndex := 0; ctx.Err() == nil; retryIndex++ {
 		err := sendRequest()
@@ -57,9 +64,9 @@ func (r *retryingBackend) retryRequest(ctx context.Context, sendRequest func() e
 			return err
 		}
 		if retryIndex == 0 {
-			deadline = ctxtime.NewDeadline(r.retryTimeout)
+			deadline = ctxtime.NewDeadline(timeout)
 		} else if deadline.HasPassed() {
-			return fmt.Errorf("%d attempts in %s failed: %w", retryIndex+1, r.retryTimeout, err)
+			return fmt.Errorf("%d attempts in %s failed: %w", retryIndex+1, timeout, err)
 		}
 		ctxtime.Sleep(ctx, backoff.GetDelay(minRetryDelay, maxRetryDelay, retryIndex))
 	}
@@ -67,18 +74,8 @@ func (r *retryingBackend) retryRequest(ctx context.Context, sendRequest func() e
 }
 
 func (r *retryingBackend) putObject(ctx context.Context, key string, data []byte, isExclusive bool) error {
+	defer r.unreadableKeys.Delete(key)
 	return r.retryRequest(ctx, func() error { return r.inner.putObject(ctx, key, data, isExclusive) })
-}
-
-func (r *retryingBackend) getObject(ctx context.Context, key string) (data []byte, _ error) {
-	err := r.retryRequest(ctx, func() (err error) {
-		if data, err = r.inner.getObject(ctx, key); err != nil {
-			bufpool.Put(data)
-			data = nil
-		}
-		return err
-	})
-	return data, err
 }
 
 func (r *retryingBackend) statObject(ctx context.Context, key string) error {

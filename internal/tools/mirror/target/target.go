@@ -31,7 +31,7 @@ const (
 	fanOutLength = 2
 )
 
-// ErrDamaged means that an object was changed, truncated or renamed.
+// ErrDamaged means that an object was changed, truncated or renamed, or stays unreadable while others are readable.
 var ErrDamaged = errors.New("the object is damaged")
 
 // backend stores objects under slash-separated keys. Its methods are safe for concurrent use.
@@ -40,6 +40,8 @@ type backend interface {
 	putObject(ctx context.Context, key string, data []byte, isExclusive bool) error
 	// getObject returns a buffer of bufpool.
 	getObject(ctx context.Context, key string) ([]byte, error)
+	// evictObject removes key from this machine's cache, so that the next getObject reaches the storage.
+	evictObject(key string)
 	statObject(ctx context.Context, key string) error
 	// deleteObject succeeds if key is absent.
 	deleteObject(ctx context.Context, key string) error
