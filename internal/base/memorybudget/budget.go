@@ -46,6 +46,12 @@ func GetListingBytes() int {
 	return int(min(maxBytes, debug.SetMemoryLimit(-1)/4))
 }
 
+// GetCopyBytes returns the bound on the blocks that a client has read in order to replace their missing copies.
+func GetCopyBytes() int64 {
+	const maxBytes = 64 << 20
+	return min(maxBytes, debug.SetMemoryLimit(-1)/16)
+}
+
 // environmentBudget is the budget whose share for the Go runtime is GOMEMLIMIT.
 var environmentBudget = deriveBudget(debug.SetMemoryLimit(-1))
 

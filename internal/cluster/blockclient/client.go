@@ -74,6 +74,7 @@ type Client struct {
 	prober                     *prober
 	machines                   *machineTracker
 	uploads, downloads         *transferWindow
+	copyBuffers                *copyBuffers
 	stripeStampSlots           *semaphore.Weighted
 	// saturationTime is when an operation older than saturationDelay last progressed, or nil.
 	saturationTime atomic.Pointer[time.Time]
@@ -97,6 +98,7 @@ func New(options Options) *Client {
 		machines:    machines,
 		uploads:     newTransferWindow(options.Pool.GetWeights),
 		downloads:   newTransferWindow(options.Pool.GetWeights),
+		copyBuffers: newCopyBuffers(options.Pool.GetWeights, options.Timeout),
 		puts:        newNodeTracker(prober, machines),
 		stamps:      newNodeTracker(prober, machines),
 		gets:        newNodeTracker(prober, machines),

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
-	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
-	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 )
@@ -105,9 +103,7 @@ func (r *restorer) startRestorations(ctx context.Context) {
 			defer cancel()
 			deadline := time.Now().Add(r.check.client.options.Timeout)
 			err := r.restoreBlock(blockCtx, checked.Range, holders, spares)
-			hasTimedOut := fserr.Is(err, fserr.Unavailable) ||
-				fserr.Is(err, fserr.NoSpace) && !time.Now().Before(deadline)
-			r.results <- restorationResult{checked, err, hasTimedOut && blockCtx.Err() == nil}
+			r.results <- restorationResult{checked, err, isTimeout(err, deadline) && blockCtx.Err() == nil}
 		}()
 	}
 }
@@ -139,44 +135,42 @@ func (r *restorer) waitForRestorations() {
 }
 
 // restoreBlock makes a put of whole that counts the copies of holders, and prefers spares for the others.
-func (r *restorer) restoreBlock(ctx context.Context, whole block.Range, holders, spares []*placement.Node) (err error) {
+func (r *restorer) restoreBlock(ctx context.Context, whole block.Range, holders, spares []*placement.Node) error {
 	c := r.check.client
-	var data []byte
-	if r.request.CopyCachedBlock != nil {
-		data = r.request.CopyCachedBlock(whole)
-	}
-	if data == nil {
-		if data, err = c.fetchFromHolders(ctx, whole, holders); err != nil {
+	return c.copyBuffers.runCopy(ctx, blockCopy{
+		whole: whole, hasHolder: len(holders) > 0, copyCached: r.request.CopyCachedBlock,
+		fetch: func(ctx context.Context, part block.Range) ([]byte, error) {
+			return c.fetchFromHolders(ctx, part, holders)
+		},
+		put: func(data []byte) error {
+			put := c.newPutOperation(whole.Hash, data, r.request.Epoch, 0)
+			listCandidates := put.listNodes
+			put.listNodes = func(clusterMap *placement.Map) []*placement.Node {
+				return moveNodesToFront(listCandidates(clusterMap), slices.Concat(holders, spares))
+			}
+			put.confirmedNodes = holders
+			_, err := c.runQuorum(ctx, put)
 			return err
-		}
-	}
-	defer bufpool.Put(data)
-	put := c.newPutOperation(whole.Hash, data, r.request.Epoch, 0)
-	listCandidates := put.listNodes
-	put.listNodes = func(clusterMap *placement.Map) []*placement.Node {
-		return moveNodesToFront(listCandidates(clusterMap), slices.Concat(holders, spares))
-	}
-	put.confirmedNodes = holders
-	_, err = c.runQuorum(ctx, put)
-	return err
+		},
+	})
 }
 
 // fetchFromHolders is a Get without redirects that asks holders first, and then the late nodes.
-func (c *Client) fetchFromHolders(ctx context.Context, whole block.Range, holders []*placement.Node) ([]byte, error) {
+func (c *Client) fetchFromHolders(ctx context.Context, part block.Range, holders []*placement.Node) ([]byte, error) {
 	return c.runQuorum(ctx, operation{
 		name:          "get",
-		hash:          whole.Hash,
-		byteCount:     whole.Length,
+		hash:          part.Hash,
+		byteCount:     part.Length,
 		requiredCount: 1,
 		tracker:       c.gets,
 		window:        c.downloads,
 		listNodes: func(clusterMap *placement.Map) []*placement.Node {
-			nodes := clusterMap.GetHolders(placement.GetGroup(whole.Hash))
-			moveNodesToFront(nodes, c.locations.listExpectedHolders(clusterMap, whole.Hash))
+			nodes := clusterMap.GetHolders(placement.GetGroup(part.Hash))
+			moveNodesToFront(nodes, c.locations.listExpectedHolders(clusterMap, part.Hash))
 			return moveNodesToFront(nodes, holders)
 		},
 		call: func(ctx context.Context, _ ids.MapVersion, node *placement.Node) ([]byte, error) {
-			return c.fetchFromNode(ctx, node, whole, getOptions{})
+			return c.fetchFromNode(ctx, node, part, getOptions{})
 		},
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
-	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
@@ -35,19 +34,24 @@ func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, ep
 	if isStamped {
 		return nil
 	}
-	data, err := c.Get(ctx, whole)
-	if err != nil {
-		return err
-	}
-	defer bufpool.Put(data)
+	return c.copyBuffers.runCopy(ctx, blockCopy{
+		whole: whole, fetch: c.Get,
+		put: func(data []byte) error { return c.putStampedCopies(ctx, hash, data, epoch, isCoded) },
+	})
+}
+
+// putStampedCopies is a Put that charges the copies of a coded block to the clone of ctx, if there is one.
+func (c *Client) putStampedCopies(
+	ctx context.Context, hash block.Hash, data []byte, epoch ids.Epoch, isCoded bool,
+) (err error) {
 	copiedBytes := block.GetCopiedBytes(ctx)
 	if !isCoded || copiedBytes == nil {
 		return c.Put(ctx, hash, data, epoch)
 	}
 	nodeCount := int64(max(c.options.Maps.GetMap().CountPlacedNodes(), 1))
-	shareBytes := placement.CopyCount * copiedBytes.Add(int64(blockLength)) / nodeCount
+	shareBytes := placement.CopyCount * copiedBytes.Add(int64(len(data))) / nodeCount
 	if err = c.runPut(ctx, c.newPutOperation(hash, data, epoch, uint64(max(shareBytes, 1)))); err != nil {
-		copiedBytes.Add(-int64(blockLength)) // The caller may repeat the stamp.
+		copiedBytes.Add(-int64(len(data))) // The caller may repeat the stamp.
 	}
 	return err
 }
