@@ -97,6 +97,11 @@ func TestLostMetadataNodeStopsBesideItsRestoredPeer(t *testing.T) {
 	f.restoreOnLastNode(backupPath)
 	f.startNodes(f.ListNodes(localcluster.RoleStorage))
 	f.requireHealthy()
+	// A client that still lists the lost nodes uses the restore, because the storage nodes do.
+	f.editConfig(f.GetAdminConfigPath(), func(file *config.File) {
+		file.MetaAddresses = append(file.MetaAddresses, lost[0].Address, lost[1].Address)
+	})
+	f.RequireCommand("ls", "/")
 	f.startNodes(lost)
 	for _, node := range lost {
 		f.waitUntilFileContains(f.GetLogPath(node), "was replaced by the restore")
