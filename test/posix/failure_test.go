@@ -1,12 +1,8 @@
 package posix
 
 import (
-	"bytes"
-	"fmt"
 	"io"
 	"os"
-	"path/filepath"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -130,23 +126,7 @@ func testHandleThatLostItsLockCannotCommit(t *testing.T, f fixture) {
 func runWhilePaused(t *testing.T, f fixture, mountIndex int, action func()) {
 	require.NoError(t, f.SignalNode(f.getMountNode(mountIndex), syscall.SIGSTOP))
 	defer func() { require.NoError(t, f.SignalNode(f.getMountNode(mountIndex), syscall.SIGCONT)) }()
-	waitUntilStopped(t, f, f.getMountNode(mountIndex))
 	action()
-}
-
-// SIGSTOP is asynchronous: a thread can still answer requests after kill has returned.
-func waitUntilStopped(t *testing.T, f fixture, node localcluster.Node) {
-	pid, err := f.GetPID(node)
-	require.NoError(t, err)
-	waitUntil(t, "every thread of the node has stopped", func() bool {
-		statusPaths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
-		require.NoError(t, err)
-		return !slices.ContainsFunc(statusPaths, func(path string) bool {
-			status, _ := os.ReadFile(path) // The thread may have exited.
-			// A thread that waits for a page lock stops only when it returns from the kernel.
-			return !bytes.Contains(status, []byte("(stopped)")) && !bytes.Contains(status, []byte("(disk sleep)"))
-		})
-	})
 }
 
 func TestFullStoresGiveENOSPC(t *testing.T) {

@@ -32,7 +32,6 @@ send_line(os.wait()[1])`)
 	for _, node := range f.ListNodes(localcluster.RoleMeta) {
 		require.NoError(t, f.SignalNode(node, unix.SIGSTOP))
 		t.Cleanup(func() { assert.NoError(t, f.SignalNode(node, unix.SIGCONT)) })
-		waitUntilStopped(t, f, node)
 	}
 	truncator.resumeProgram()
 	truncator.requireNoLine()

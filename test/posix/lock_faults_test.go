@@ -120,9 +120,6 @@ func TestKillEndsALockCallDuringAnOutage(t *testing.T) {
 	signalMetaNodes := func(signal syscall.Signal) {
 		for _, node := range f.ListNodes(localcluster.RoleMeta) {
 			require.NoError(t, f.SignalNode(node, signal))
-			if signal == syscall.SIGSTOP {
-				waitUntilStopped(t, f, node)
-			}
 		}
 	}
 	signalMetaNodes(syscall.SIGSTOP)

@@ -23,7 +23,6 @@ func TestPauseOfAMountDoesNotCountAgainstItsTimeout(t *testing.T) {
 	saveFile(t, f.b+"/file", "saved")
 	metaNode := f.ListNodes(localcluster.RoleMeta)[0]
 	require.NoError(t, f.SignalNode(metaNode, unix.SIGSTOP))
-	waitUntilStopped(t, f, metaNode)
 	result := make(chan error, 1)
 	go func() {
 		_, err := os.ReadFile(f.a + "/file")

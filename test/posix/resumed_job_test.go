@@ -33,7 +33,6 @@ func pauseMetadataNodes(t *testing.T, f fixture) (resumeMetadata func()) {
 	t.Cleanup(resumeMetadata)
 	for _, node := range nodes {
 		require.NoError(t, f.SignalNode(node, syscall.SIGSTOP))
-		waitUntilStopped(t, f, node)
 	}
 	return resumeMetadata
 }

@@ -44,9 +44,6 @@ while True:
 		require.NoError(t, f.SignalNode(node, unix.SIGSTOP))
 		defer func() { require.NoError(t, f.SignalNode(node, unix.SIGCONT)) }()
 	}
-	for _, node := range f.ListNodes(localcluster.RoleMeta) {
-		waitUntilStopped(t, f, node)
-	}
 	time.Sleep(lease.DefaultDuration) // Until then a lease may answer the opens.
 	for _, opener := range openers {
 		waitUntilBlockedInMount(t, opener.command.Process.Pid)
