@@ -16,11 +16,15 @@ func (s *session) failDisks() error {
 	)
 }
 
+// hungDiskPattern includes the reason that status gives for a storage node, which is listed as impaired only until
+// storageOutTimeout has passed.
+const hungDiskPattern = "impaired|do not complete writes|its disk has completed no write"
+
 func (s *session) hangDisks() error {
 	targets := s.chooseFaultTargets()
 	return runSteps(
 		func() error { return s.FreezeDisks(targets) },
-		func() error { return s.waitUntilStatusNames(targets, "impaired|do not complete writes") },
+		func() error { return s.waitUntilStatusNames(targets, hungDiskPattern) },
 	)
 }
 
