@@ -49,7 +49,7 @@ func TestControlPlaneAtScale(t *testing.T) {
 	spec := localcluster.Spec{Meta: localcluster.Tier{Count: 3}, Storage: localcluster.Tier{Count: *storageCount}}
 	f := &fixture{Cluster: testcluster.Create(t, spec), t: t}
 	f.measureStep("start all nodes", f.StartStoppedNodes)
-	f.measureStep("open all sessions at once", func() { f.connectClients(*clientCount) })
+	f.measureStep("open all sessions at once", func() { f.connectClients(*clientCount, *clientCount) })
 	f.measureStep("become healthy", f.waitUntilHealthy)
 	f.measureIdleLoad()
 	f.measureStep("write the files", f.writeFiles)
@@ -93,11 +93,11 @@ func (f *fixture) runParallel(count, limit int, step func(ctx context.Context, i
 	require.NoError(f.t, steps.Wait())
 }
 
-func (f *fixture) connectClients(count int) {
+func (f *fixture) connectClients(count, concurrency int) {
 	file, err := config.Load(f.GetAdminConfigPath())
 	require.NoError(f.t, err)
 	f.clients, f.sessions = make([]*fsclient.Client, count), make([]ids.SessionID, count)
-	f.runParallel(count, count, func(ctx context.Context, index int) error {
+	f.runParallel(count, concurrency, func(ctx context.Context, index int) error {
 		endpoint, err := file.NewEndpoint()
 		if err != nil {
 			return err

@@ -19,7 +19,7 @@ func TestG4SessionExpiresWhileOneNodeKeepsPausing(t *testing.T) {
 		testcluster.Options{Configure: func(_ localcluster.Node, file *config.File) {
 			file.Meta.SessionTimeout.Duration = sessionTimeout
 		}})}
-	f.connectClients(2)
+	f.connectClients(2, 2)
 	f.clients[1].Control.Endpoint().Close()
 	preferredLeader, start := f.ListNodes(localcluster.RoleMeta)[0], time.Now()
 	for f.getStatus().SessionCount > 1 {

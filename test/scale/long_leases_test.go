@@ -27,6 +27,8 @@ const (
 	sharingClientCount = 300
 	popularName        = "software"
 	lookupInterval     = 100 * time.Millisecond
+	// connectConcurrency keeps each handshake within its timeout, although all clients share the CPU time of a process.
+	connectConcurrency = 16
 )
 
 // sharingFixture has clients that keep resolving popularName.
@@ -40,7 +42,7 @@ type sharingFixture struct {
 
 func startSharingFixture(t *testing.T) *sharingFixture {
 	f := &sharingFixture{fixture: &fixture{Cluster: testcluster.Start(t, testcluster.Options{MetaCount: 3}), t: t}}
-	f.connectClients(sharingClientCount)
+	f.connectClients(sharingClientCount, connectConcurrency)
 	f.directory = f.createPopularDirectory(f.clients[0])
 	var readers sync.WaitGroup
 	t.Cleanup(readers.Wait)

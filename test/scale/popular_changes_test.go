@@ -76,7 +76,7 @@ func (f hotSpotFixture) changePopularInodes() {
 
 	directory, err := f.getClient(0).resolvePath(f.t.Context(), listPackagePaths(2)[0])
 	require.NoError(f.t, err)
-	f.connectClients(1)
+	f.connectClients(1, 1)
 	require.Eventually(f.t, func() bool {
 		leader, isFound := f.findLeader(directory.GetInode())
 		if isFound {

@@ -37,7 +37,7 @@ func TestRepairOfOneNodeSpreadsOverItsGroupsCandidates(t *testing.T) {
 			file.Meta.StorageOutTimeout.Duration = 16 * time.Second
 		},
 	})}
-	f.connectClients(1)
+	f.connectClients(1, 1)
 	f.waitUntilHealthy()
 	before, nodes := f.refreshMap(), f.ListNodes(localcluster.RoleStorage)
 	isFailedNode := func(node *placement.Node) bool { return node.Name == nodes[0].Name }
