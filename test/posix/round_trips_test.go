@@ -109,6 +109,7 @@ func testFstatAfterOpenMakesOneCall(t *testing.T, f fixture) {
 		reader := openFile(t, a, os.O_RDONLY)
 		require.Equal(t, "content", readWholeFile(t, reader))
 		readerCallCount += f.countMetadataCalls(t, "read", func() { statFile(t, reader) })
+		require.NoError(t, reader.Close()) // The mount polls a file that has a reader.
 	}
 	require.Less(t, writerCallCount, 2*repetitionCount)
 	require.Less(t, readerCallCount, 2*repetitionCount)
@@ -207,12 +208,15 @@ func testChmodStartsTheUploadOfNewFile(t *testing.T, f fixture) {
 }
 
 func testCreateDoesNotReadItsName(t *testing.T, f fixture) {
-	countReads := func(flags int) int {
-		return f.countMetadataCalls(t, "read", func() {
-			for index := range repetitionCount {
-				openFile(t, fmt.Sprint(f.a, "/", flags, "-", index), os.O_WRONLY|os.O_CREATE|flags)
-			}
-		})
+	countReads := func(flags int) (count int) {
+		for index := range repetitionCount {
+			var file *os.File
+			count += f.countMetadataCalls(t, "read", func() {
+				file = openFile(t, fmt.Sprint(f.a, "/", flags, "-", index), os.O_WRONLY|os.O_CREATE|flags)
+			})
+			require.NoError(t, file.Close()) // The mount polls a file that has an appender.
+		}
+		return count
 	}
 	appenderReadCount := countReads(os.O_APPEND)
 	require.Less(t, countReads(os.O_EXCL), appenderReadCount)
