@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/handover"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/mountcall"
 )
@@ -262,6 +263,28 @@ func (fs *fileSystem) offerLookup(
 		return fuse.OK, false
 	}
 	return fs.offerName(header, at, state.GetInode(), out)
+}
+
+// adoptRetry precedes this process's reply to the LOOKUP of the file number by call. If a predecessor has refused that
+// open, this is its only repetition, which needs a node that cannot be refused.
+func (fs *fileSystem) adoptRetry(thread threadID, call systemcall.Call, number ids.Inode) {
+	if len(fs.predecessors) == 0 || thread == 0 || fs.threads.get(thread).isRetry() {
+		return
+	}
+	if _, isOpen := call.GetOpenFlags(); !isOpen && call != (systemcall.Call{}) {
+		return
+	}
+	for _, p := range fs.predecessors {
+		if p.HasExited() || !p.MayHaveFile(number) {
+			continue
+		}
+		if request := nodeRequest(p.TakeRetry(uint32(thread))); request != requestVersionNode {
+			tracked := fs.threads.get(thread)
+			tracked.request, tracked.requestCall = request, call
+			fs.threads.set(thread, tracked)
+			return
+		}
+	}
 }
 
 // acceptWithError returns the answer that fails the request with header.

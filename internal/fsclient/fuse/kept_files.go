@@ -109,6 +109,15 @@ func (fs *fileSystem) hasLookedUp(thread threadID, at dentryKey) bool {
 // ServeOwnRequest implements handover.Mount.
 func (s *Server) ServeOwnRequest(request []byte) { s.dispatcher.serveOwnRequest(request) }
 
+// TakeRetry implements handover.Mount.
+func (s *Server) TakeRetry(thread uint32) uint8 {
+	id := threadID(thread)
+	if s.fs.threads.dropAbandonedRetry(id); !s.fs.threads.get(id).isRetry() {
+		return uint8(requestVersionNode)
+	}
+	return uint8(s.fs.finishPathWalk(id, requestVersionNode).request)
+}
+
 // ServeOffer implements handover.Mount.
 func (s *Server) ServeOffer(offer handover.Offer) handover.Answer {
 	d, fs := s.dispatcher, s.fs.fileSystem

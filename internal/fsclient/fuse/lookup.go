@@ -102,6 +102,9 @@ func (fs *fileSystem) lookUpName(
 	if status, isAccepted := fs.offerLookup(header, at, state, out); isAccepted {
 		return status
 	}
+	if state.Attributes.GetType() == syscall.S_IFREG {
+		fs.adoptRetry(ctx.thread, call, state.GetInode())
+	}
 	if err := fs.replyWithEntry(ctx, threadID(header.Pid), call, caller, at, state, out); err != nil {
 		return fs.toStatus(err)
 	}

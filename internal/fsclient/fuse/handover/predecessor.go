@@ -129,6 +129,14 @@ func (p *Predecessor) ServeOffer(offer Offer) (answer Answer) {
 	return answer
 }
 
+// TakeRetry is Mount.TakeRetry. It returns 0 if p has exited, or is of release 0.6.0.
+func (p *Predecessor) TakeRetry(thread uint32) (nodeKind uint8) {
+	if p.client.Call(serviceName+".TakeRetry", thread, &nodeKind) != nil {
+		return 0
+	}
+	return nodeKind
+}
+
 // Stop makes p exit once its files are closed.
 func (p *Predecessor) Stop() error {
 	if err := p.callWithTimeout("Stop", struct{}{}, new(struct{})); !p.HasExited() {

@@ -30,6 +30,8 @@ type Mount interface {
 	GetInterest() Interest
 	ServeOwnRequest(request []byte)
 	ServeOffer(Offer) Answer
+	// TakeRetry ends the repetition of a call by thread, and returns the kind of node that it needs, or 0.
+	TakeRetry(thread uint32) uint8
 	SetProcessCount(processCount int)
 	Stop()
 }
@@ -172,6 +174,11 @@ func (s *service) ServeOwnRequest(request []byte, _ *struct{}) error {
 
 func (s *service) ServeOffer(offer Offer, answer *Answer) error {
 	*answer = s.mount.ServeOffer(offer)
+	return nil
+}
+
+func (s *service) TakeRetry(thread uint32, nodeKind *uint8) error {
+	*nodeKind = s.mount.TakeRetry(thread)
 	return nil
 }
 
