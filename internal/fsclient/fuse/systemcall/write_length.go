@@ -2,6 +2,7 @@ package systemcall
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"os"
 	"slices"
@@ -21,6 +22,24 @@ func (c Call) ReadWriteLength() int64 {
 	}
 	maxLength := math.MaxInt32 &^ uint64(os.Getpagesize()-1) // The kernel's MAX_RW_COUNT.
 	return int64(min(length, maxLength))
+}
+
+// ReadWriteOffset returns the file offset at which a write without O_APPEND has begun. The kernel advances the position
+// of a descriptor only at the end of the call. isKnown is false for RWF_APPEND, and for the offset of a 32-bit call.
+func (c Call) ReadWriteOffset() (offset int64, isKnown bool) {
+	switch offset = int64(c.registers[3]); {
+	case c.GetWriteFlags()&unix.RWF_APPEND != 0:
+		return 0, false
+	case c.number == unix.SYS_WRITE, c.number == unix.SYS_WRITEV, c.number == unix.SYS_PWRITEV2 && offset == -1:
+		description, err := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", c.thread, int32(c.registers[0])))
+		if err == nil {
+			_, err = fmt.Sscanf(string(description), "pos: %d", &offset)
+		}
+		return offset, err == nil
+	default:
+		isPositional := c.number == unix.SYS_PWRITE64 || c.number == unix.SYS_PWRITEV || c.number == unix.SYS_PWRITEV2
+		return offset, isPositional && !c.hasShortPointers
+	}
 }
 
 // IsWrittenByteReadable reports whether the byte at offset in the data of a write can be read without EFAULT.
