@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
@@ -125,6 +126,10 @@ func testSendfileAfterAppend(t *testing.T, f fixture) {
 			missCount += size - len(content)
 			return len(content) == size
 		})
+	}
+	if !systemcall.IsKernelAtLeast(6, 5) { // sendfile then uses the path of read, which refreshes the size.
+		require.Zero(t, missCount)
+		return
 	}
 	knownbug.ExpectFailure(t, "copy-without-lease", missCount > 0, "sendfile missed a saved append")
 }

@@ -11,8 +11,11 @@ var (
 	hasExecUpdateLock = sync.OnceValue(func() bool { return releaseHasExecUpdateLock(readRelease()) })
 	// IsUnmapSynchronous reports whether munmap waits for the replies to its WRITE requests. Linux
 	// before 6.16 writes back from temporary pages.
-	IsUnmapSynchronous = sync.OnceValue(func() bool { return isReleaseAtLeast(readRelease(), 6, 16) })
+	IsUnmapSynchronous = sync.OnceValue(func() bool { return IsKernelAtLeast(6, 16) })
 )
+
+// IsKernelAtLeast reports whether this machine runs that version of Linux or a later one.
+func IsKernelAtLeast(major, minor int) bool { return isReleaseAtLeast(readRelease(), major, minor) }
 
 func readRelease() string {
 	var name unix.Utsname
