@@ -18,6 +18,14 @@
 - **Rejected.** Requiring a common time always. After any restore, `--keep` would then leave the snapshots of every directory whose common one has expired.
   A random ID in each series would be exact, but changes the stored format, and existing roots lack it.
 - **Cost.** If a directory was renamed after the backup, and pushed until the common snapshot expired, those snapshots stay under that path until
-  `mirror delete`, and `erase` finds files in them only by that path or by their blocks. Two directories with both one number and one path count as one,
+  `mirror delete`. Two directories with both one number and one path count as one,
   as if the first had been deleted there. Older commands still have the bug.
 - **Test.** `TestMirrorKeepsDirectoryWhoseInodeNumberANewerBackupHas`
+
+## `erase` missed such snapshots (rop-1)
+
+- **Found by** a model that tested the fix above. `erase` reported completion, although a detached snapshot of the same, renamed directory had another version of the file.
+- **Fix.** `erase` also searches a detached root as a snapshot of its former inode number, which its ID has.
+- **Cost.** If another directory has reused that number, and both have a file at the same relative path, `erase` lists the lost directory's snapshot too, as 0.6.0 does.
+  It deletes no snapshot itself. A root that was adopted before it was detached has another cluster's number in its ID, and is searched only by its path.
+- **Test.** `TestErasureSearchesMirrorUnderAPathThatARestoreHasUndone`

@@ -88,6 +88,23 @@ func TestErasureSearchesMirrorThatPrecedesARestore(t *testing.T) {
 	require.Equal(t, "[]\n", f.RequireCommand("snapshot", "series", "--json"))
 }
 
+func TestErasureSearchesMirrorUnderAPathThatARestoreHasUndone(t *testing.T) {
+	f := newErasureFixture(startMirrorFixture(t))
+	f.writeRevision(f.erasedPath, 10_000)
+	f.createSnapshot("/runs", "monday")
+	f.requireMirror("push", "/runs", "TARGET")
+	backupPath, backupID := f.createBackup()
+	f.writeRevision(f.erasedPath, 20_000)
+	require.NoError(t, f.files.Rename(t.Context(), "/runs", "/archive"))
+	f.createSnapshot("/archive", "tuesday")
+	f.requireMirror("push", "/archive", "TARGET", "--keep", "1")
+	f.restoreAndReleaseBackup(backupPath, backupID)
+
+	f.createSnapshot("/runs", "wednesday")
+	f.requireMirror("push", "/runs", "TARGET")
+	require.Contains(t, f.listHolders(), "mirror "+f.options.Location+": /archive tuesday")
+}
+
 func TestResumedErasureKeepsFileThatHadItsPathOnlyInTheBackup(t *testing.T) {
 	f, ctx := newErasureFixture(startMirrorFixture(t)), t.Context()
 	require.NoError(t, f.files.WriteFile(ctx, f.erasedPath, nil, 0o644))

@@ -29,8 +29,10 @@ type tree struct {
 	root     *snapshotpb.Entry
 	// series is 0 for a snapshot of another cluster.
 	series uint64
-	path   string
-	timeNs int64
+	// formerDirectory is 0 unless a restore of a backup has left it unknown whether the tree is of that directory.
+	formerDirectory uint64
+	path            string
+	timeNs          int64
 	// target is nil in the cluster.
 	target *target.Target
 }
@@ -99,7 +101,7 @@ func (e *Erasure) addTarget(ctx context.Context, set *treeSet, record *snapshotp
 			Action: "delete " + root.ID + " with \"vulcan mirror delete\"",
 		}
 		if root.ClusterId == e.Receipt.ClusterID {
-			added.series = root.Series
+			added.series, added.formerDirectory = root.Series, root.GetFormerDirectory()
 		}
 		set.trees = append(set.trees, added)
 	}
@@ -152,6 +154,9 @@ func (e *Erasure) addVersionsOfTrees(ctx context.Context, set *treeSet) {
 		// A target lists the snapshots of a renamed directory under its new path.
 		if recordedPath := recordedPaths[current.series]; recordedPath != "" && recordedPath != current.path {
 			suffixes = append(suffixes, e.listSuffixes(current.series, recordedPath, current.timeNs)...)
+		}
+		if current.formerDirectory != 0 {
+			suffixes = append(suffixes, e.listSuffixes(current.formerDirectory, current.path, current.timeNs)...)
 		}
 		for _, suffix := range suffixes {
 			if err := e.addVersion(ctx, current, suffix); err != nil {

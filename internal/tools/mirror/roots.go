@@ -82,6 +82,15 @@ func makeRootID(series uint64, snapshot *snapshotpb.Snapshot) string {
 	return fmt.Sprintf("%s%016x-%x", rootPrefix, snapshot.TimeNs, series)
 }
 
+// GetFormerDirectory returns the inode number that a root had before detachLostRoots, or 0 if it has kept its series.
+func (r Root) GetFormerDirectory() (directory uint64) {
+	var timeNs uint64
+	if _, err := fmt.Sscanf(r.ID, rootPrefix+"%x-%x", &timeNs, &directory); err != nil || r.Series < timeNs {
+		return 0
+	}
+	return directory
+}
+
 func compareRoots(a, b Root) int { return cmp.Compare(a.ID, b.ID) }
 
 // GetTime returns the instant of the snapshot.
