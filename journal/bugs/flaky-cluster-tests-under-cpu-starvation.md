@@ -1,0 +1,18 @@
+# Cluster tests that failed without enough CPU time
+
+- **Found by** the developers. CI's host can withhold 60% of its CPU time, so they ran the cluster tests 13 to 22 at a time on six cores,
+  with `GOMAXPROCS=32`. Most tests then took 3 to 15 times as long. No failure was a wrong answer of the product.
+
+| Test | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| `TestRoundTrips` | 7 of 8 runs counted too many reads, as in "66 is not less than 65" | Two cases left 20 files open. Without leases a mount polls each file with a reader or an appender, first after 250 ms, which a fast machine never reached | They close each file. The bounds are the same, and 12 of 12 runs passed |
+| `TestStatusNamesEachFault` | `hung-disk` timed out once, although status named both storage nodes and their disks | The pattern matched only "impaired", which lasts until the harness's out timeout of 3 s | It also matches the reason, which status keeps giving |
+| `TestN5Shared*` | 3 of 3 runs could not open their sessions in 60 s | The 300 clients share one process, and their concurrent handshakes all passed the timeout of 10 s | They connect 16 at a time. `TestControlPlaneAtScale` still opens all its sessions at once |
+| About 20 that pause a node | None: 100 rounds of the likeliest case passed. Found by reading | `SIGSTOP` is asynchronous, and only some tests waited for it | `testcluster.Cluster.SignalNode` waits |
+
+- **Wrong guess.** That the expected failures would be the first to fail. Those that need a race or a time bound passed in every run.
+- **Remaining limits.** `TestN5SharedLeasesAreNeverStale` failed once more beside 19 other tests on six cores, when its 300 clients could not renew their
+  sessions. With one core for the test and its cluster, both lease tests passed twice. The longest call of `wave-meta-bandwidth` was 5.7 to 7.7 s under this load,
+  against its promise of 10 s.
+- **Method.** With `kernel.sched_autogroup_enabled`, each node gets a share of the CPUs of its own, but all test processes of one session share one.
+  Start each with `setsid`, or a compiler or an MPI job in a test starves far more than its cluster.
