@@ -31,8 +31,8 @@ func (p *process) bindToCurrentIncarnation(ctx, waitCtx context.Context, isClien
 	selector := incarnation.Selector{
 		Endpoint: p.endpoint, Addresses: p.file.MetaAddresses, IsClient: isClient, Logger: p.logger,
 	}
-	header, err := selector.SelectHeader(waitCtx)
-	for ; err != nil; header, err = selector.SelectHeader(waitCtx) {
+	header, err := selector.SelectHeader(ctx, waitCtx)
+	for ; err != nil; header, err = selector.SelectHeader(ctx, waitCtx) {
 		p.logger.Warn("cannot select the metadata", "error", err)
 		if !ctxtime.Sleep(waitCtx, incarnationProbeInterval) {
 			return errors.Join(waitCtx.Err(), err)

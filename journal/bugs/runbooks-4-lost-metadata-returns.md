@@ -35,6 +35,9 @@
 - **Cost:** None in a cluster that was never restored. In a restored one, such a client makes one `GetStatus` call, waits while half of the storage nodes are
   down, and can exceed its timeout by 12 s if there is no leader.
 - **Test:** `TestClientsBesideATrialRestoreWaitForTheWorkingCluster`
+- **Regression:** A model that tested this fix found that a mount with a `client.timeout` of at most 10 s never started in a healthy restored cluster if
+  half of its addresses were silent. The probe used up the timeout, so `GetStatus` ran with an expired context. That timeout now ends only the probe
+  and its repetition. A shorter probe would have favoured a drill (`TestLostMetadataNodeStopsBesideItsRestoredPeer`).
 - **Open:** A client that gets no answer to its probe takes the first later one. Probing until a node answers would lock clients out of an overloaded cluster.
   Lost metadata nodes that return with lost storage nodes get the same messages as without a restore (`TestSaveIsRefusedByLostMetadataWithALostStorageNode`).
   `backup restore` cannot stop them either, because a drill beside a working cluster makes the same calls. A storage node that waits for its restored

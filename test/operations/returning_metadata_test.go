@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/incarnation"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
@@ -102,10 +105,28 @@ func TestLostMetadataNodeStopsBesideItsRestoredPeer(t *testing.T) {
 		file.MetaAddresses = append(file.MetaAddresses, lost[0].Address, lost[1].Address)
 	})
 	f.RequireCommand("ls", "/")
+	f.requireSelectionBesideSilentAddress(f.getNode("meta2")[0].Address)
 	f.startNodes(lost)
 	for _, node := range lost {
 		f.waitUntilFileContains(f.GetLogPath(node), "was replaced by the restore")
 	}
+}
+
+// requireSelectionBesideSilentAddress checks that a mount selects the restore at address although a silent address
+// uses up its client.timeout.
+func (f fixture) requireSelectionBesideSilentAddress(address string) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(f.t, err)
+	defer silent.Close()
+	_, endpoint := f.NewAdminEndpoint(f.t)
+	addresses := []string{address, silent.Addr().String()}
+	selector := incarnation.Selector{Endpoint: endpoint, Addresses: addresses, IsClient: true}
+	f.waitUntil("a mount selects the restore", func() bool {
+		probeCtx, cancel := context.WithTimeout(f.t.Context(), 2*time.Second)
+		defer cancel()
+		header, err := selector.SelectHeader(f.t.Context(), probeCtx)
+		return err == nil && header.GetRestoredNs() != 0
+	})
 }
 
 // meta3 has no replica of the control group, and none of its running peers can supply a map.

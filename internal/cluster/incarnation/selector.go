@@ -41,8 +41,9 @@ type Selector struct {
 
 // SelectHeader returns the map header of the metadata for a storage node or mount. Without a stored
 // incarnation, the result is nil if no node answers, because any metadata is then acceptable.
-func (s Selector) SelectHeader(ctx context.Context) (*controlpb.ClusterMap, error) {
-	headers, answerCount, failures := s.probeAddresses(ctx, MinorityTimeout)
+// probeCtx ends only the wait for silent addresses, so the answers are still examined after its deadline.
+func (s Selector) SelectHeader(ctx, probeCtx context.Context) (*controlpb.ClusterMap, error) {
+	headers, answerCount, failures := s.probeAddresses(probeCtx, MinorityTimeout)
 	if len(headers) == 0 && s.Endpoint.StoredIncarnation.RestoredNs == 0 {
 		return nil, nil
 	} else if len(headers) == 0 {
