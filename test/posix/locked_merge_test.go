@@ -27,6 +27,7 @@ func TestLockedMerges(t *testing.T) {
 		testLockSucceedsBesideAConflictingWriteOfAnotherOpen,
 		testWritesOfAClosedLockUserConflictWithNothing,
 		testLockUserInheritsNoRewrite,
+		testRewriterWinsAfterAnotherOpenHasLockedAndRead,
 		testLockedSaveUndoesNoTruncationOfItsMount,
 		testLockedSaveUndoesNoTruncationAboveTheSavedSize,
 		testLockedStoreUndoesNoWriteOfItsMount,

@@ -113,3 +113,22 @@ func testLockUserInheritsNoRewrite(t *testing.T, f fixture) {
 	require.NoError(t, updater.Close())
 	require.Equal(t, "aAB", loadFile(t, b))
 }
+
+func testRewriterWinsAfterAnotherOpenHasLockedAndRead(t *testing.T, f fixture) {
+	for _, remoteFlags := range []int{os.O_WRONLY, os.O_WRONLY | os.O_TRUNC, os.O_WRONLY | os.O_APPEND} {
+		a, b := f.getPaths(fmt.Sprint("file-", remoteFlags))
+		saveFile(t, b, "......")
+		rewriter := openFile(t, a, os.O_WRONLY|os.O_TRUNC)
+		writeUnderRangeLock(t, rewriter, "AA", 0)
+		reader := openFile(t, a, os.O_RDWR)
+		require.NoError(t, setRangeLock(reader, unix.F_OFD_SETLKW, unix.F_RDLCK, 0, 0))
+		require.NoError(t, reader.Close())
+		remote := openFile(t, b, remoteFlags)
+		_, err := remote.WriteString("B")
+		require.NoError(t, err)
+		require.NoError(t, remote.Close())
+		writeStringAt(t, rewriter, "AA", 2)
+		require.NoError(t, rewriter.Close())
+		require.Equal(t, "AAAA", loadFile(t, b))
+	}
+}

@@ -43,10 +43,12 @@ func (h *Handle) joinLockingCopy(ctx context.Context) error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if !isJoinedLocked(w) {
-			w.replaceLocked(f.lockingCopy, func(*Handle) bool { return true })
-			if !f.lockingCopy.status.Dirty { // The saved rewrite of another open must not make h a rewriter.
-				f.lockingCopy.writer.ResetWriteHistory()
+			for _, joining := range f.handles {
+				if joining.copy == w || joining.view.mapping.copy == w {
+					joining.hasInheritedHistory = !f.lockingCopy.status.Dirty
+				}
 			}
+			w.replaceLocked(f.lockingCopy, func(*Handle) bool { return true })
 		}
 		return nil
 	}
@@ -57,6 +59,21 @@ func (h *Handle) joinLockingCopy(ctx context.Context) error {
 		defer f.appendMu.unlock()
 	}
 	return h.useCopy(ctx, join)
+}
+
+// dropInheritedHistoryLocked precedes each change of w through h. The saved rewrite of another open must not make h a
+// rewriter, but that open stays one while h only reads. isRewrite is set for a truncation to 0.
+func (w *workingCopy) dropInheritedHistoryLocked(h *Handle, isRewrite bool) {
+	f := w.file
+	if w != f.lockingCopy || !h.hasInheritedHistory && !isRewrite {
+		return
+	}
+	if h.hasInheritedHistory {
+		w.writer.ResetWriteHistory()
+	}
+	for _, other := range f.handles {
+		other.hasInheritedHistory = false
+	}
 }
 
 // saveOutdatedLockingCopy saves the working copy of h if the changes of other handles keep it from moving to the newest

@@ -119,7 +119,8 @@ func (w *workingCopy) prepareResize(ctx context.Context, size int64) error {
 // the newest version is not, it makes h a rewriter, because a save without a change would merge. The caller holds w.mu.
 func (w *workingCopy) prepareTruncationToZero(ctx context.Context, h *Handle, size int64) error {
 	f, status := w.file, w.writer.GetStatus()
-	mayBeOutdated := status.Size == 0 && (f.table.isGateway || !h.sharesCopy && !status.IsTruncator)
+	isTruncator := status.IsTruncator && !evaluate(f, func() bool { return h.hasInheritedHistory })
+	mayBeOutdated := status.Size == 0 && (f.table.isGateway || !h.sharesCopy && !isTruncator)
 	if size > 0 || !mayBeOutdated {
 		return nil
 	}
@@ -132,6 +133,7 @@ func (w *workingCopy) prepareTruncationToZero(ctx context.Context, h *Handle, si
 	defer f.mu.Unlock()
 	if f.newest.Attributes.Size > 0 && f.getNewestIDLocked() > status.Base.ID {
 		w.recordGatewayEditorLocked(h, true)
+		w.dropInheritedHistoryLocked(h, true)
 		w.writer.MarkRewriter()
 	}
 	return nil
