@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -42,9 +43,13 @@ func (c *Client) restoreSnapshotFrom(
 	}
 	copier := c.newSnapshotCopy(source)
 	err = copier.PublishEntry(ctx, entry, func(temporary treeclient.EntryName) error {
-		return copier.copyEntry(
+		err := copier.copyEntry(
 			ctx, record.Root, treeclient.Node{Path: treeclient.NewPath(destination), Entry: temporary},
 		)
+		if err != nil || source.CheckCopy == nil {
+			return err
+		}
+		return source.CheckCopy(uint64(copier.FileCount.Load()), copier.allocatedBytes.Load())
 	})
 	result := copier.GetResult()
 	result.Instant = time.Unix(0, record.TimeNs)
@@ -57,10 +62,12 @@ type snapshotCopy struct {
 	source snapshot.Source
 	tasks  *forkjoin.Pool
 	api    *Client
+	// allocatedBytes counts the bytes of the complete files, without holes.
+	allocatedBytes *atomic.Uint64
 }
 
 func (c *Client) newSnapshotCopy(source snapshot.Source) snapshotCopy {
-	return snapshotCopy{clone.NewCopier(c.tree), source, forkjoin.NewPool(c.tree.Parallelism), c}
+	return snapshotCopy{clone.NewCopier(c.tree), source, forkjoin.NewPool(c.tree.Parallelism), c, new(atomic.Uint64)}
 }
 
 func (s snapshotCopy) copyEntry(ctx context.Context, entry *snapshotpb.Entry, destination treeclient.Node) (err error) {
@@ -76,6 +83,7 @@ func (s snapshotCopy) copyEntry(ctx context.Context, entry *snapshotpb.Entry, de
 	if destination.State, err = s.CreateInode(ctx, destination.Entry, create); err != nil {
 		return err
 	}
+	var allocatedBytes uint64
 	if entry.IsDirectory() {
 		s.DirectoryCount.Add(1)
 		err = destination.Path.Descend(func() error { return s.copyChildren(ctx, entry, destination) })
@@ -83,7 +91,7 @@ func (s snapshotCopy) copyEntry(ctx context.Context, entry *snapshotpb.Entry, de
 		s.FileCount.Add(1)
 		s.ByteCount.Add(int64(entry.Size))
 		store := snapshot.NewStore(s.Client.Core)
-		err = store.RestoreContents(ctx, s.source, s.tasks, entry, destination.State.Attributes)
+		allocatedBytes, err = store.RestoreContents(ctx, s.source, s.tasks, entry, destination.State.Attributes)
 	}
 	if err != nil {
 		return err
@@ -91,7 +99,10 @@ func (s snapshotCopy) copyEntry(ctx context.Context, entry *snapshotpb.Entry, de
 	if report := s.api.reportCopyProgress; report != nil {
 		report(s.GetResult())
 	}
-	return s.copyStoredAttributes(ctx, entry, destination.State)
+	if err = s.copyStoredAttributes(ctx, entry, destination.State); err == nil {
+		s.allocatedBytes.Add(allocatedBytes)
+	}
+	return err
 }
 
 func (s snapshotCopy) copyChildren(

@@ -158,7 +158,10 @@ code is 10 if one is damaged or incomplete, and 1 if the target cannot be read.`
 			fmt.Fprintf(output, "checked %s in %s; damaged: %d\n", english.Plural(result.SnapshotCount, "snapshot", ""),
 				formatBlockTotals(result.Totals), len(result.Damaged))
 		})
-		if err == nil && len(result.Damaged) > 0 {
+		if err == nil && result.HasUnreadableObjects {
+			err = exitError{errors.New("objects are unreadable, which an outage can cause too; check the target's " +
+				"storage first, and run 'vulcan mirror push --repair' if they stay unreadable"), exitUnhealthy}
+		} else if err == nil && len(result.Damaged) > 0 {
 			err = exitError{errors.New("the target is damaged; run 'vulcan mirror push --repair', and delete " +
 				"the damaged snapshots that the cluster no longer has"), exitUnhealthy}
 		}

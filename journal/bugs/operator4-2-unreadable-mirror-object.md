@@ -28,4 +28,14 @@ copy. Damage deletes nothing: pruning stops at it, and a repair or an expiry fir
 outage of a minority of the objects that outlasts that time. If half of the sample is unreadable, or the target has no other block, the command
 still fails with exit code 1. A directory of the target that cannot be listed does the same.
 
-**Tests.** `internal/tools/mirror/target/unreadable_test.go`.
+**Regression.** A model that tested this fix stopped the server behind `rclone mount --vfs-cache-mode full`. Its cache served the sample, so `mirror verify`
+advised deleting intact snapshots, and `--skip-damaged` published 0 of 10 files. No sample can exclude that, so the consequences are now limited:
+
+- A command counts at most 3 objects as unreadable, and fails as in an outage beyond that.
+- Their errors include `ErrUnreadable`, for which no message advises a deletion.
+- A restore that met one publishes nothing unless it has half of the snapshot's files and of its bytes without holes. The count alone is not
+  enough, because one tree block can hide every file.
+
+More than 3 bad sectors, or one that costs most of a snapshot, therefore stop `--skip-damaged` until the operator removes those objects.
+
+**Tests.** `internal/tools/mirror/target/unreadable_test.go` and `TestUnreadableMirrorBlockNeverCostsMostOfARestore`.

@@ -52,7 +52,8 @@ func TestSlowRestoreOfOneFileAdvancesItsPin(t *testing.T) {
 	destination := &namespacepb.Attributes{Inode: lookupTopDirectory(t, files, "copy")}
 	for entry, err := range snapshottree.Entries.ReadItems(ctx, store.ReadNode, created.Root, nil) {
 		require.NoError(t, err)
-		require.NoError(t, store.RestoreContents(ctx, source, forkjoin.NewPool(1), entry, destination))
+		_, err = store.RestoreContents(ctx, source, forkjoin.NewPool(1), entry, destination)
+		require.NoError(t, err)
 	}
 	require.Len(t, stamps, 3)
 	require.Greater(t, stamps[2], stamps[0])

@@ -30,6 +30,8 @@ type Source struct {
 	// AcceptLoss, unless it is nil, reports whether the restore continues without the entry at path, or without some
 	// entries of that directory, after err. It is called concurrently.
 	AcceptLoss func(path string, err error) bool
+	// CheckCopy, unless it is nil, gets the totals of the finished copy. Its error prevents the publication.
+	CheckCopy func(fileCount, allocatedBytes uint64) error
 }
 
 // GetSource returns the source of the cluster's own snapshots, which copies no data.
@@ -39,26 +41,28 @@ func (s *Store) GetSource() Source {
 
 // RestoreContents gives the new, empty file destination the bytes of file. It commits a version for each page of
 // extents, and more if their blocks arrive slowly, so destination must not have its final name yet.
+// allocatedBytes is the length of the extents.
 func (s *Store) RestoreContents(
 	ctx context.Context, source Source, pool *forkjoin.Pool, file *snapshotpb.Entry,
 	destination *namespacepb.Attributes,
-) error {
+) (allocatedBytes uint64, _ error) {
 	w := &contentsWriter{
 		store: s, source: source, pool: pool,
 		inode: ids.Inode(destination.Inode), isInProject: destination.Project != 0,
 	}
 	for extent, err := range snapshottree.Extents.ReadItems(ctx, source.ReadNode, file, nil) {
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if len(w.pending) == namespacepb.MaxPageExtents {
 			if err := w.commitPending(ctx, extent.Offset); err != nil {
-				return err
+				return 0, err
 			}
 		}
 		w.pending = append(w.pending, extent.CloneVT())
+		allocatedBytes += extent.Length
 	}
-	return w.commitPending(ctx, file.Size)
+	return allocatedBytes, w.commitPending(ctx, file.Size)
 }
 
 // contentsWriter extends a file, whose newest version has the number version and size bytes.

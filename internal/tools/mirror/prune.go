@@ -116,7 +116,7 @@ func pruneBlocks(ctx context.Context, target Target, roots []Root) (deletedCount
 		marks = append(marks, placement.GetMark(hash))
 		return err
 	})
-	if isDamage(err) {
+	if isDamage(err) && !isUnreadable(err) {
 		return 0, fmt.Errorf("no block is deleted until 'vulcan mirror push --repair' has repaired the damaged "+
 			"snapshot, or it is deleted too: %w", err)
 	}

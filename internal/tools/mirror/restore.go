@@ -51,7 +51,7 @@ func RestoreRoot(
 	ctx context.Context, target Target, root Root, cluster *client.Client, destination string,
 	reportProgress func(Totals),
 ) (client.CopyResult, error) {
-	result, err := restoreTree(ctx, target, root, cluster, destination, reportProgress, nil)
+	result, err := restoreTree(ctx, target, root, cluster, destination, reportProgress, snapshot.Source{})
 	if isDamage(err) {
 		err = fmt.Errorf("%w; --skip-damaged restores the other files", err)
 	}
@@ -65,6 +65,7 @@ type DamagedEntry struct {
 }
 
 // RestoreIntactEntries is like RestoreRoot, but omits what needs a damaged block. destination must be absent.
+// If an object is unreadable, it fails unless it has restored at least half of the files and of their bytes.
 func RestoreIntactEntries(
 	ctx context.Context, target Target, root Root, cluster *client.Client, destination string,
 	reportProgress func(Totals),
@@ -86,14 +87,24 @@ func RestoreIntactEntries(
 		damaged = append(damaged, DamagedEntry{path, err})
 		return listErr == nil
 	}
-	result, err = restoreTree(ctx, target, root, cluster, destination, reportProgress, acceptLoss)
+	checkCopy := func(fileCount, allocatedBytes uint64) error {
+		index := slices.IndexFunc(damaged, func(entry DamagedEntry) bool { return isUnreadable(entry.Err) })
+		if index < 0 || 2*fileCount >= root.Snapshot.FileCount && 2*allocatedBytes >= root.Snapshot.AllocatedBytes {
+			return nil
+		}
+		return fmt.Errorf("only %d of %d files and %d of %d bytes are readable, expected at least half: %w", fileCount,
+			root.Snapshot.FileCount, allocatedBytes, root.Snapshot.AllocatedBytes, damaged[index].Err)
+	}
+	source := snapshot.Source{AcceptLoss: acceptLoss, CheckCopy: checkCopy}
+	result, err = restoreTree(ctx, target, root, cluster, destination, reportProgress, source)
 	slices.SortFunc(damaged, func(a, b DamagedEntry) int { return strings.Compare(a.Path, b.Path) })
 	return result, damaged, cmp.Or(listErr, err)
 }
 
+// restoreTree sets ReadNode and StoreBlock of source.
 func restoreTree(
 	ctx context.Context, target Target, root Root, cluster *client.Client, destination string,
-	reportProgress func(Totals), acceptLoss func(path string, err error) bool,
+	reportProgress func(Totals), source snapshot.Source,
 ) (client.CopyResult, error) {
 	// The snapshot lacks the permissions of its ancestors, which may have kept it private.
 	if err := cluster.MkdirAll(ctx, path.Dir(path.Join("/", destination)), 0o700); err != nil {
@@ -117,7 +128,7 @@ func restoreTree(
 		defer bufpool.Put(data)
 		return blocks.Put(ctx, hash, data, epoch)
 	}
-	source := snapshot.Source{ReadNode: NewNodeReader(target), StoreBlock: storeBlock, AcceptLoss: acceptLoss}
+	source.ReadNode, source.StoreBlock = NewNodeReader(target), storeBlock
 	result, err := clientcore.RestoreSnapshot(ctx, cluster, source, root.Snapshot, destination)
 	return result.(client.CopyResult), err
 }

@@ -43,7 +43,7 @@ func (p *pusher) deleteExpiredRoots(ctx context.Context) (result DeleteResult, _
 		successor := own[len(own)-p.RetainedCount]
 		if err := p.repairSuccessor(ctx, expired, successor); err != nil {
 			return fmt.Errorf("snapshot %q (%s) is not known to be as intact as the older ones; run 'vulcan mirror "+
-				"verify', and delete the damaged snapshots: %w", successor.Snapshot.Name, successor.ID, err)
+				"verify': %w", successor.Snapshot.Name, successor.ID, err)
 		}
 		result, err = deleteRoots(ctx, locked, roots, expired)
 		return err

@@ -231,6 +231,9 @@ func isDamage(err error) bool {
 	return isMarked || errors.Is(err, target.ErrDamaged)
 }
 
+// isUnreadable reports whether err is damage that an outage can also explain.
+func isUnreadable(err error) bool { return errors.Is(err, target.ErrUnreadable) }
+
 // targetReader implements snapshottree.Reader.
 type targetReader struct{ target Target }
 

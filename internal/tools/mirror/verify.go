@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
@@ -20,6 +21,8 @@ type VerifyResult struct {
 	SnapshotCount int `json:"snapshot_count"`
 	Totals
 	Damaged []DamagedSnapshot `json:"damaged"`
+	// HasUnreadableObjects means that an outage can be the cause of some problems.
+	HasUnreadableObjects bool `json:"-"`
 }
 
 // DamagedSnapshot cannot be restored.
@@ -68,8 +71,12 @@ func VerifySnapshots(
 			index--
 		default:
 			result.SnapshotCount++
-			result.Damaged = append(result.Damaged,
-				DamagedSnapshot{root.ID, path, root.GetSnapshot().GetName(), problems})
+			damaged := DamagedSnapshot{ID: root.ID, Path: path, Name: root.GetSnapshot().GetName()}
+			for _, problem := range problems {
+				damaged.Problems = append(damaged.Problems, problem.Error())
+			}
+			result.Damaged = append(result.Damaged, damaged)
+			result.HasUnreadableObjects = result.HasUnreadableObjects || slices.ContainsFunc(problems, isUnreadable)
 		}
 	}
 	if result.Totals = verified.totals; result.SnapshotCount == 0 {
@@ -89,7 +96,7 @@ func isRootDeleted(ctx context.Context, target Target, id string) (bool, error) 
 // verifyRoot returns the damage that it finds as problems, and any other failure as an error.
 func verifyRoot(
 	ctx context.Context, target Target, intact *snapshotpb.Entry, root Root, verified *progressCounter,
-) (problems []string, err error) {
+) (problems []error, err error) {
 	var mu sync.Mutex
 	verifyBlock := func(ctx context.Context, _ block.Hash, reference *snapshotpb.BlockReference) error {
 		data, err := targetReader{target}.ReadBlock(ctx, reference)
@@ -100,7 +107,7 @@ func verifyRoot(
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if problems = append(problems, err.Error()); len(problems) >= maxProblemCount {
+		if problems = append(problems, err); len(problems) >= maxProblemCount {
 			return damageError{fmt.Errorf("the check stopped after %d problems", maxProblemCount)}
 		}
 		return nil
@@ -109,7 +116,7 @@ func verifyRoot(
 		err = transferNewBlocks(ctx, NewNodeReader(target), intact, root.Snapshot.Root, verifyBlock)
 	}
 	if isDamage(err) {
-		return append(problems, err.Error()), nil
+		return append(problems, err), nil
 	}
 	return problems, err
 }

@@ -2,6 +2,7 @@ package target
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -16,7 +17,13 @@ const (
 	sampleSize = 9
 	// confirmationTimeout is how long a read is repeated between two samples. An outage can end just before the first.
 	confirmationTimeout = 10 * time.Second
+	// maxUnreadableCount is the number of unreadable objects beyond which the target has an outage, because a cache
+	// can serve the sample.
+	maxUnreadableCount = 3
 )
+
+// ErrUnreadable accompanies ErrDamaged if the damage is not proven, because an outage can have the same effect.
+var ErrUnreadable = errors.New("other objects are readable, but check the target for an outage first")
 
 // getObject returns ErrDamaged if key is unreadable for r.retryTimeout, and then for confirmationTimeout while
 // the target serves other objects. Later reads of that key get one attempt.
@@ -41,13 +48,28 @@ func (r *retryingBackend) getObject(ctx context.Context, key string) (data []byt
 			isUnreadable = hasObjectFault() && r.canReadOtherObjects(ctx, key)
 		}
 	}
-	if isUnreadable {
-		r.unreadableKeys.Store(key, true)
-		return nil, fmt.Errorf("%w: %s stays unreadable, although other objects are readable: %w", ErrDamaged, key, err)
-	} else if err != nil {
+	switch {
+	case isUnreadable && r.addUnreadableKey(key):
+		return nil, fmt.Errorf("%w: %s stays unreadable: %w; %w", ErrDamaged, key, err, ErrUnreadable)
+	case isUnreadable:
+		return nil, fmt.Errorf("more than %d objects are unreadable, which counts as an outage: read %s: %w",
+			maxUnreadableCount, key, err)
+	case err != nil:
 		return nil, fmt.Errorf("read %s: %w", key, err)
 	}
 	return data, nil
+}
+
+// addUnreadableKey reports whether there are still at most maxUnreadableCount keys.
+func (r *retryingBackend) addUnreadableKey(key string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unreadableKeys.Store(key, true)
+	keyCount := 0
+	for range r.unreadableKeys.Range {
+		keyCount++
+	}
+	return keyCount <= maxUnreadableCount
 }
 
 // canReadOtherObjects reports whether most objects of the sample for key are readable at the first attempt.

@@ -101,6 +101,25 @@ func TestOutageIsNoDamage(t *testing.T) {
 	}
 }
 
+func TestOutageBehindCacheIsNoDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		faults := make(map[string]error)
+		opened := openReadFaultTarget(t, directoryFaults, func(key string) error { return faults[key] })
+		// The cache has the stored blocks, which form the sample.
+		for index := range maxUnreadableCount + 2 {
+			hash := block.Sum([]byte{0, byte(index)})
+			faults[opened.makeBlockKey(hash)] = syscall.EIO
+			_, err := opened.GetBlock(t.Context(), hash)
+			require.ErrorIs(t, err, syscall.EIO)
+			if index < maxUnreadableCount {
+				require.ErrorIs(t, err, ErrUnreadable)
+			} else {
+				require.NotErrorIs(t, err, ErrDamaged)
+			}
+		}
+	})
+}
+
 func TestUnreadableObjectIsRetriedAgainOnlyAfterItsReplacement(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		failureCounts, hash := make(map[string]int), block.Sum(plaintext)
