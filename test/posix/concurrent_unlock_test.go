@@ -19,6 +19,7 @@ def increment_record(offset):
         fcntl.lockf(descriptor, fcntl.LOCK_EX, 4, offset)
         os.pwrite(descriptor, b"%04d" % (int(os.pread(descriptor, 4, offset)) + 1), offset)
         fcntl.lockf(descriptor, fcntl.LOCK_UN, 4, offset)
+        send_line("incremented")
         time.sleep(index % 5 / 1000)
 threads = [threading.Thread(target=increment_record, args=[offset]) for offset in (0, 4)]
 for thread in threads:
@@ -27,7 +28,11 @@ for thread in threads:
     thread.join()
 send_line("finished")`
 	first, second := startSteppedProgram(t, f.a, script), startSteppedProgram(t, f.b, script)
-	first.requireLine("finished")
-	second.requireLine("finished")
+	for _, program := range []*steppedProgram{first, second} {
+		for range 2 * 150 { // Each line has its own timeout, because a slow machine can exceed it for all together.
+			program.requireLine("incremented")
+		}
+		program.requireLine("finished")
+	}
 	require.Equal(t, strings.Repeat("0300", 2), loadFile(t, f.b+"/records"))
 }

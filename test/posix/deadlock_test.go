@@ -118,21 +118,26 @@ func TestLockedWritesToOnePageDoNotDeadlock(t *testing.T) {
 	f := newFixture(t, startCluster(t))
 	saveFile(t, f.a+"/file", "SQLite format 3\x00")
 	require.NoError(t, os.Truncate(f.a+"/file", 1<<20))
-	var group errgroup.Group
 	files := make(map[int64]*os.File)
 	for offset := range int64(4) {
 		files[offset] = openFile(t, f.a+"/file", os.O_RDWR)
 	}
-	for offset, file := range files {
-		group.Go(func() error {
-			err := setRangeLock(file, unix.F_OFD_SETLK, unix.F_WRLCK, offset, 1)
-			for count := 0; count < 5000 && err == nil; count++ {
-				_, err = file.WriteAt([]byte{1}, offset)
-			}
-			return err
-		})
+	// Each round has its own timeout, because all writes together can exceed it on a slow machine.
+	for round := range 10 {
+		var group errgroup.Group
+		for offset, file := range files {
+			group.Go(func() (err error) {
+				if round == 0 {
+					err = setRangeLock(file, unix.F_OFD_SETLK, unix.F_WRLCK, offset, 1)
+				}
+				for count := 0; count < 500 && err == nil; count++ {
+					_, err = file.WriteAt([]byte{1}, offset)
+				}
+				return err
+			})
+		}
+		requireNoDeadlock(t, f, &group)
 	}
-	requireNoDeadlock(t, f, &group)
 }
 
 // readLastByte calls fstat, and then reads the last byte readCount times.
