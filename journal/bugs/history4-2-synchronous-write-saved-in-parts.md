@@ -11,9 +11,15 @@
 - **Cost:** a synchronous write of at least 256 bytes reads the caller's system call, and one of several requests also its `fdinfo`.
 - **Tests:** `TestSynchronousWriteOfSeveralRequests`.
 
+## A write to a new file confirmed unsaved bytes (rw4-2)
+
+- **Found by** a model that tested the fix. The mount was killed during the one save of a 1 MiB write from an unaligned buffer. The call returned 1,048,560, and the file was empty.
+- **Fix.** A request that reaches the end of the file is saved as before, because no old byte follows it. Only an overwrite defers its save.
+- **Test.** The case `FailedSynchronousExtensionSavesItsLength`. The other cases now overwrite existing data.
+
 ## What remains
 
-- **short-synchronous-write.** If the call's one save fails, `fuse_direct_io` returns the length of the earlier requests instead of the error, although they are not saved.
+- **short-synchronous-write.** If an overwrite's one save fails, or its mount is killed meanwhile, `fuse_direct_io` returns the length of the earlier requests instead of the error, although they are not saved.
   No reply can make the call fail. Appends had that already. Other writes had saved those bytes, which is the mixed version, so no rule gives both. The next write,
   `fsync` or `close` reports the error.
 - A mount that cannot inspect the call, and an SMB gateway, still save each request. So does any mount for a 32-bit `pwrite`.

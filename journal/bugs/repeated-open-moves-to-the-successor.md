@@ -26,3 +26,4 @@
   reaches another predecessor, if its predecessor exits first, or if that is of 0.6.0.
 - **Test.** `TestAppendersOpenLogsThroughReloads`: 40 of 40 runs passed, 20 at a time. Without the fix 7 of 10 failed.
 - **Cost.** One local call per such LOOKUP, while the predecessor runs.
+- **Another tester's load** of locked writes beside paused metadata nodes gave `ESTALE` 3 times in 224 reloads before the fix, and never in 414 after it.

@@ -14,7 +14,7 @@ import (
 
 func TestSynchronousWriteOfSeveralRequests(t *testing.T) {
 	runCases(t, startCluster(t), testSynchronousWriteSavesOneVersion, testRefusedSynchronousWriteSavesItsLength,
-		testFailedSynchronousOverwriteKeepsVersion)
+		testFailedSynchronousExtensionSavesItsLength, testFailedSynchronousOverwriteKeepsVersion)
 }
 
 // The buffer is aligned, so that the last request of a call can be full.
@@ -37,14 +37,16 @@ func testSynchronousWriteSavesOneVersion(t *testing.T, f fixture) {
 		for _, accessMode := range []int{os.O_WRONLY, os.O_RDWR} {
 			fileName, expected := fmt.Sprint(name, accessMode), ""
 			a, b := f.getPaths(fileName)
-			file := openFile(t, a, accessMode|os.O_CREATE|unix.O_DSYNC)
+			oldContent := strings.Repeat("o", 10+len(buffer)+len(buffer[100:])+mebibyte)
+			saveFile(t, a, oldContent)
+			file := openFile(t, a, accessMode|unix.O_DSYNC)
 			for _, data := range [][]byte{buffer[:10], buffer, buffer[100:], buffer[:mebibyte]} {
 				previous := countCommits()
 				count, err := write(int(file.Fd()), data, int64(len(expected)))
 				require.NoError(t, err)
 				require.Equal(t, len(data), count)
 				expected += string(data)
-				requireSameBytes(t, expected, loadFile(t, b))
+				requireSameBytes(t, expected+oldContent[len(expected):], loadFile(t, b))
 				require.Equal(t, previous+1, countCommits(), "%s of %d bytes", fileName, count)
 			}
 		}
@@ -63,9 +65,20 @@ func testRefusedSynchronousWriteSavesItsLength(t *testing.T, f fixture) {
 	}
 }
 
+func testFailedSynchronousExtensionSavesItsLength(t *testing.T, f fixture) {
+	a, b := f.createProject(t)
+	saveFile(t, a+"/file", "old")
+	file, content := openFile(t, a+"/file", os.O_WRONLY|unix.O_DSYNC), makeRandomContent(2*projectLimitBytes)
+	count, err := unix.Write(int(file.Fd()), []byte(content))
+	require.NoError(t, err)
+	require.Less(t, count, len(content))
+	requireSameBytes(t, content[:count], loadFile(t, b+"/file"))
+}
+
 func testFailedSynchronousOverwriteKeepsVersion(t *testing.T, f fixture) {
 	a, b := f.createProject(t)
 	saveFile(t, a+"/file", "old")
+	require.NoError(t, os.Truncate(a+"/file", 2*projectLimitBytes))
 	file, content := openFile(t, a+"/file", os.O_WRONLY|unix.O_DSYNC), make([]byte, 2*projectLimitBytes)
 	copy(content, makeRandomContent(len(content)))
 	count, _ := unix.Write(int(file.Fd()), content)
@@ -73,6 +86,6 @@ func testFailedSynchronousOverwriteKeepsVersion(t *testing.T, f fixture) {
 	_, err := unix.Write(int(file.Fd()), content[max(count, 0):])
 	require.ErrorIs(t, err, unix.EDQUOT)
 	require.ErrorIs(t, file.Close(), unix.EDQUOT)
-	requireSameBytes(t, "old", loadFile(t, b+"/file"))
+	requireSameBytes(t, "old"+string(make([]byte, len(content)-len("old"))), loadFile(t, b+"/file"))
 	knownbug.ExpectFailure(t, "short-synchronous-write", count > 0, "the call returns a count of unsaved bytes")
 }
