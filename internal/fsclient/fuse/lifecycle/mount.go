@@ -100,7 +100,7 @@ func (m *Mount) Attach(mount func(mountPoint string) error) error {
 // CompleteStart must follow Attach once the mount serves. getDevice returns its st_dev. stopped must be closed when
 // the kernel ends the connection.
 func (m *Mount) CompleteStart(getDevice func() (uint64, error), stopped <-chan struct{}) {
-	m.startWatchdog(getDevice, stopped)
+	m.startWatchdog(func() (*os.File, error) { return openAbortFile(getDevice) }, stopped)
 	if m.coversMount {
 		m.coveredCount = countVulcanMounts(m.path) - 1
 	}

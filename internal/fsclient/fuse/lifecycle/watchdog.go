@@ -18,14 +18,16 @@ import (
 // watchdogScript has the connection's abort file as its output. It ends at SIGUSR1, or with its input.
 const watchdogScript = `trap '' HUP INT QUIT TERM; trap 'echo 1; exit' USR1; read -r line; exit 0`
 
-func (m *Mount) startWatchdog(getDevice func() (uint64, error), stopped <-chan struct{}) {
-	abortFile, err := openAbortFile(getDevice)
+func (m *Mount) startWatchdog(openFile func() (*os.File, error), stopped <-chan struct{}) {
+	abortFile, err := openFile()
 	m.abortFile = abortFile
 	ctx, cancel := context.WithCancel(context.Background())
 	exited := make(chan struct{})
 	m.StopWatchdog = func() {
 		cancel()
 		<-exited
+		// To AbortKilledMounts, the threads of a normal exit look killed, and the connection may outlive this process.
+		abortFile.Close()
 	}
 	go func() {
 		<-stopped
