@@ -42,3 +42,12 @@
   Lost metadata nodes that return with lost storage nodes get the same messages as without a restore (`TestSaveIsRefusedByLostMetadataWithALostStorageNode`).
   `backup restore` cannot stop them either, because a drill beside a working cluster makes the same calls. A storage node that waits for its restored
   metadata could serve its record. That was not built: it would answer other calls with errors before it has opened its disks.
+
+## A waiting command took a drill that missed one probe (rop-5)
+
+- **Found by:** a model that tested the previous fix.
+- **Symptom:** A drill paused for 3 s while commands waited beside it. `put` of empty files then exited with 0 and saved into the drill.
+- **Cause:** A probe without any answer ended the wait, as it does at a command's start.
+- **Fix:** After one refusal, such a probe repeats that refusal.
+- **Cost:** None without a refusal.
+- **Test:** `TestWaitingClientStillRefusesATrialRestoreThatMissesAProbe`

@@ -68,15 +68,19 @@ func (s Selector) SelectHeader(ctx, probeCtx context.Context) (*controlpb.Cluste
 // BindCommand binds the endpoint of a command or Go program to the active metadata if several answer.
 // It fails if that is ambiguous, or if only replaced metadata answers.
 func (s Selector) BindCommand(ctx context.Context) error {
+	return s.probeAndBind(ctx, nil) // The command's calls report unreachable nodes.
+}
+
+// probeAndBind is BindCommand, but returns noAnswerErr if no node answers.
+func (s Selector) probeAndBind(ctx context.Context, noAnswerErr error) error {
 	if s.Endpoint.StoredIncarnation.RestoredNs == 0 && len(s.Addresses) == 1 {
 		return nil
 	}
 	listCtx, cancel := context.WithTimeout(ctx, commandProbeTimeout)
 	defer cancel()
-	// The command's calls report unreachable nodes.
 	headers, answerCount, _ := s.probeAddresses(listCtx, commandMinorityTimeout)
 	if len(headers) == 0 {
-		return nil
+		return noAnswerErr
 	}
 	header, err := s.findActiveHeader(ctx, headers)
 	if err == nil {
@@ -90,8 +94,10 @@ func (s Selector) BindCommand(ctx context.Context) error {
 
 // BindClient is BindCommand, but waits for up to timeout while the only metadata that answers may be a trial restore.
 func (s Selector) BindClient(ctx context.Context, timeout time.Duration) error {
+	var err error
 	for deadline := time.Now().Add(timeout); ; {
-		err := s.BindCommand(ctx)
+		// A trial restore that misses a probe could still be the first to answer the client's calls.
+		err = s.probeAndBind(ctx, err)
 		if !fserr.Is(err, fserr.Unavailable) || time.Now().After(deadline) {
 			return err
 		}
