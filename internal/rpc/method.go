@@ -136,6 +136,13 @@ func (m *Method[Request, Response]) CheckingClusterItself() *Method[Request, Res
 	return m
 }
 
+// CopyWithClusterCheck returns a copy of the method without the effect of CheckingClusterItself on its calls.
+func (m *Method[Request, Response]) CopyWithClusterCheck() *Method[Request, Response] {
+	checked := *m
+	checked.isUntagged = false
+	return &checked
+}
+
 // WithAdmissionLimit makes calls of the method wait while the server is saturated, unless a metadata
 // node makes them. It must not be used for a long poll, nor for a call on which others depend.
 func (m *Method[Request, Response]) WithAdmissionLimit() *Method[Request, Response] {

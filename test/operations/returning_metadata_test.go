@@ -252,6 +252,20 @@ func TestClientsBesideATrialRestoreWaitForTheWorkingCluster(t *testing.T) {
 	f.startNodes(nodes[:2])
 	f.waitUntilFileContains(path, "after the backup")
 	f.requireFiles("/data", 1)
+	f.checkMountBesideTrialRestore(nodes[:2], mounts[0], path)
+}
+
+// checkMountBesideTrialRestore checks that the refusal of a renewal by another restore ends the session of mount
+// only if the storage nodes have left its cluster too.
+func (f fixture) checkMountBesideTrialRestore(working []localcluster.Node, mount localcluster.Node, path string) {
+	require.NoError(f.t, f.KillNodes(working))
+	f.waitUntilFileContains(f.GetLogPath(mount), "restored from a backup")
+	f.startNodes(working)
+	f.waitUntil("the mount saves again", func() bool { return os.WriteFile(path, []byte("later"), 0o644) == nil })
+
+	require.NoError(f.t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
+	require.NoError(f.t, f.KillNodes(working))
+	f.waitUntilFileContains(f.GetLogPath(mount), "the session cannot continue")
 }
 
 // meta3 has no replica of the control group, so it gets its first map from another node.

@@ -124,7 +124,10 @@ func (s *Session) open(ctx context.Context) error {
 func (s *Session) runRenewals(ctx context.Context) {
 	defer close(s.done)
 	for ctx.Err() == nil {
-		err := s.renew(ctx)
+		err := s.renew(ctx, controlpb.RenewSession)
+		if fserr.Is(err, fserr.Conflict) {
+			err = s.confirmConflict(ctx, err)
+		}
 		if fserr.Is(err, fserr.SessionExpired) {
 			s.client.logger.Warn("session expired, opening a replacement", "session", s.ID())
 			err = s.open(ctx)
@@ -139,13 +142,13 @@ func (s *Session) runRenewals(ctx context.Context) {
 	}
 }
 
-func (s *Session) renew(ctx context.Context) error {
+func (s *Session) renew(ctx context.Context, method *renewalMethod) error {
 	state := s.state.Load()
 	oldestEpoch, wait := s.pins.raiseFloor(), s.renewalWait
 	if oldestEpoch < state.Epoch {
 		wait = min(wait, laggingPollWait)
 	}
-	response, err := Poll(ctx, s.client, controlpb.RenewSession, &controlpb.RenewSessionRequest{
+	response, err := Poll(ctx, s.client, method, &controlpb.RenewSessionRequest{
 		SessionId:       uint64(state.ID),
 		OldestEpoch:     uint64(oldestEpoch),
 		KnownEpoch:      uint64(state.Epoch),
