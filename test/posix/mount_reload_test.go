@@ -42,9 +42,12 @@ func reloadMount(t *testing.T, f fixture, flags ...string) (pid int) {
 	require.NoError(t, err)
 	_, err = fmt.Sscanf(string(message[:length]), "READY=1\nMAINPID=%d", &pid)
 	require.NoError(t, err)
+	process, err := os.FindProcess(pid) // Its pidfd cannot name another process after pid is reused.
+	require.NoError(t, err)
 	t.Cleanup(func() {
-		_ = unix.Kill(pid, unix.SIGINT) // It may have been replaced.
-		waitUntil(t, "the successor has exited", func() bool { return hasMountExited(pid) })
+		if process.Signal(unix.SIGINT) == nil { // It may have been replaced.
+			waitUntil(t, "the successor has exited", func() bool { return hasMountExited(pid) })
+		}
 	})
 	return pid
 }

@@ -343,7 +343,9 @@ func (fs *fileSystem) moveDentry(
 		if hasNoPath && hasHiddenName {
 			return nil
 		}
-		if hasNoPath || attempt == maxMoveAttempts || !ctxtime.Sleep(ctx, time.Duration(attempt)*moveRetryInterval) {
+		// After a reply the mount has recorded the new key, so giving up would hide the move from checkAncestry.
+		isExhausted := attempt >= maxMoveAttempts && move.replyTime.Load() == nil
+		if hasNoPath || isExhausted || !ctxtime.Sleep(ctx, time.Duration(attempt)*moveRetryInterval) {
 			return err
 		}
 	}
