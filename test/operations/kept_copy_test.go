@@ -4,11 +4,13 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func (f fixture) listNames(files *client.Client, directory string) (names []string) {
@@ -44,6 +46,21 @@ func TestCleanupIgnoresPublishedCloneWithTemporaryName(t *testing.T) {
 		renamer.Close()))
 	f.waitForCopyCleanup(files)
 	require.Len(t, f.listNames(files, second), 3)
+	f.checkModificationTimeAfterCleanup(files)
+}
+
+// checkModificationTimeAfterCleanup sets a directory's mtime before the cleanup, as a repeated put does.
+func (f fixture) checkModificationTimeAfterCleanup(files *client.Client) {
+	t, ctx, killed, sourceTime := f.t, f.t.Context(), f.Connect(f.t), time.Unix(1e9, 0)
+	require.NoError(t, files.Mkdir(ctx, "/migrated", 0o755))
+	_, err := killed.CreateTemporary(ctx, "/migrated", 0o600)
+	require.NoError(t, err)
+	require.NoError(t, files.Chtimes(ctx, "/migrated", sourceTime, sourceTime))
+	_ = killed.Close() // It reports the open file.
+	f.waitUntil("the cleanup removes the file", func() bool { return len(f.listNames(files, "/migrated")) == 0 })
+	info, err := f.Connect(t).Stat(ctx, "/migrated")
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "operator4-3", !info.ModTime().Equal(sourceTime), "the cleanup changed the mtime")
 }
 
 func TestDeclaredLossKeepsCopyWhosePublicationIsLost(t *testing.T) {

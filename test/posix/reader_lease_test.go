@@ -9,13 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func TestReadersOnOtherMounts(t *testing.T) {
 	t.Parallel()
 	runCases(t, startCluster(t),
 		testCopyCallsSeeAppendOnceItIsSaved,
+		testSendfileOfCreatorAfterAppend,
 		testPromptSaveIsNewerThanOutputOfOldVersion,
 		testSaveKeepsWriteTimeWithoutLaterRead,
 	)
@@ -73,6 +76,20 @@ func testCopyCallsSeeAppendOnceItIsSaved(t *testing.T, f fixture) {
 			}
 		})
 	}
+}
+
+func testSendfileOfCreatorAfterAppend(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	creator := openFile(t, a, os.O_RDWR|os.O_CREATE)
+	appendToFile(t, b, "saved")
+	copied := copyCalls["sendfile"](t, creator, 0)
+	require.Equal(t, "saved", readWholeFile(t, creator))
+	if !systemcall.IsKernelAtLeast(6, 5) { // sendfile then uses the path of read, which refreshes the size.
+		require.Equal(t, "saved", copied)
+		return
+	}
+	require.Contains(t, []string{"", "saved"}, copied)
+	knownbug.ExpectFailure(t, "clients4-2", copied == "", "sendfile missed a saved append")
 }
 
 func testPromptSaveIsNewerThanOutputOfOldVersion(t *testing.T, f fixture) {
