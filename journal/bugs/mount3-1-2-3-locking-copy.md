@@ -19,5 +19,6 @@
 - **Found by** a model tester. The first fix ended that status at the join. So after another process had only locked and read, an `O_TRUNC` rewriter merged with another mount's save, or got `EIO`.
 - **Fix.** The status ends at the first change through a handle that has joined (`hasInheritedHistory`).
 - **Rejected.** Keeping it until the rewriter closes: beside a creator that stays open, the unlocked records of other opens would silently replace other mounts' saves.
-- **What remains.** If the joining open writes too, the rewriter merges or fails like it.
+- **What remains.** If the joining open writes too, the rewriter merges or fails like it, whereas it won in 0.6.0 (rw4-3; `TestKnownBugsOfWriters/RewriterBesideAWritingLockUser`).
+  The two opens share one working copy, so it is a rewriter for both or for neither, and the former silently discards other mounts' saves.
 - **Test.** `TestLockedMerges/RewriterWinsAfterAnotherOpenHasLockedAndRead`

@@ -6,4 +6,4 @@
 - **Cause.** `dropsResizeLocked` takes the truncation of an empty base for a rewrite. `mergeResizes` would order it with its neighbour's, but only if no other mount has saved.
 - **Failed attempt.** Not counting that truncation let every `fsync` succeed. The later `close` still failed in 17 of 24 orders, and MPI ignores that error: the job exited with 0
   and lacked slots. That is worse than the abort, so it was not kept.
-- **Test.** `TestPresizingRanksOfANewFile`, expected to fail.
+- **Test.** `TestKnownBugsOfWriters/PresizingRanksOfANewFile`, expected to fail.
