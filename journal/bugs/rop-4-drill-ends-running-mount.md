@@ -11,5 +11,7 @@
   `client.timeout`, which delays the end after each real restore, and still loses the mount in a longer outage.
 - **Cost:** After a real restore, the session ends up to 10 s later if storage nodes are silent. If they answer, it can take `client.timeout`
   after they have left. The restored cluster refuses the mount's other calls meanwhile. No server changes.
+- **Measured by a second model:** if the storage nodes ran through a real restore, the session ended after 67 s instead of at once. While they were never restarted, a `close` waited for 13 minutes,
+  until they stopped. No call was wrongly confirmed. The fix stays, because the old bug lost unsaved writes in a working cluster.
 - **Limit:** A drill still ends the session while the working cluster has no control leader and half of its storage nodes do not answer.
 - **Test:** `TestClientsBesideATrialRestoreWaitForTheWorkingCluster`

@@ -27,6 +27,11 @@ func (fs *fileSystem) listFixedSettings() map[string]string {
 		"the PID namespace":     namespace,
 		"the key mount.gateway": fmt.Sprint(fs.options.IsGateway),
 	})
+	// A restore keeps the cluster id, and reuses the inode numbers of the kernel's directories.
+	settings["the time of the last backup restore"] = ""
+	if restoredNs := fs.client.Control.GetMap().Record().RestoredNs; restoredNs != 0 {
+		settings["the time of the last backup restore"] = fmt.Sprint(restoredNs)
+	}
 	return settings
 }
 
