@@ -116,3 +116,13 @@ The same method as in the first section, with five alternating runs. No job fail
 | --- | --- | --- |
 | 5b6af1da | 778; 803; 827; 839; 850 | 319; 311; 306; 306; 307 |
 | 364c8767 | 803; 791; 837; 830; 842 | 316; 313; 308; 313; 312 |
+
+## After the last fixes
+
+The same method, with five alternating runs. No job failed. The median is 4% lower, and within the range of 0.6.0. The rates follow the CPU time that the host withheld, which was
+higher for a22e7add in three of five pairs. So a cost of a few percent is neither shown nor excluded.
+
+| Commit | Thousand jobs per hour | CPU seconds of the machine | Seconds withheld |
+| --- | --- | --- | --- |
+| 5b6af1da | 805; 733; 764; 821; 832 | 317; 336; 326; 313; 309 | 2.0; 14.9; 8.8; 2.2; 1.6 |
+| a22e7add | 678; 707; 774; 807; 795 | 352; 342; 324; 316; 316 | 30.3; 13.1; 5.3; 3.5; 4.0 |

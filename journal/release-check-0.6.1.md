@@ -33,6 +33,29 @@ Three scripts that count as passes exceeded their time limits in a first run:
 | `starved_storage_machines_stall_saves` | At a load average above 1,300, the longest save took 7.2 s | It passed twice |
 | `whole_versions_matrix` | 11 groups of cells exceeded 110 s at a load average of 400. 0.6.0 took 102 s | It passed in 71 s, with a limit of 400 s |
 
+## After the last fixes
+
+These ran on a22e7add, beside the whole test suite. The only later change of the product refuses a reload after a restore.
+
+**Reproductions.** 248 of 266 scripts for the bugs of 0.4.0 and 0.6.0 passed. The stress cases, the five long ones, the guest's and the other cases were not run again.
+Sixteen of the others are in the table above, with the same verdict; `capped_user_blocks_renames`, `capped_user_blocks_reload`, `snapshot_mount_reveals_top_attributes` and
+`fsck_rereads_every_version` now pass. `old_backup_command_during_growth` lacked its binary of 0.5.0. `sqlite_wal_read_only_user_is_stale` exceeded its limit of 50 s once,
+and then passed three times in 43 to 44 s. It takes 44 s on 0.6.0 too.
+
+**Rolling upgrades** from 5b6af1da and 360a2caf, each with and without faults, had no violation and no failed call in 16,168 recorded calls. They include coded data, reloads, snapshots,
+mirrors and restores of the earlier release's backups.
+
+**Recorded histories.** A model that wrote none of the code checked four loads under faults:
+
+| Load | Calls | Clients | Entries in the log of faults | Violations |
+| --- | --: | --: | --: | --- |
+| Starved servers, with coding, splits, reloads, caps and memory limits | 316,200 | 279 | 144 | None |
+| Sessions that expire during saves, with snapshots | 143,037 | 33 | 39 | None |
+| POSIX programs, seals and restores, with losses of the majority | 130,488 | 28 | 56 | One error without effect: [final-2](bugs/final-2-create-during-unseal.md) |
+| One fault at a time, with a limit of 10 s per call | 124,424 | 11 | 8 | None |
+
+They had no power loss or disk corruption.
+
 ## Edits to existing tests
 
 A model that wrote none of them read each changed line of an existing test from 5b6af1da to 40127d9b.
