@@ -38,7 +38,7 @@ Three scripts that count as passes exceeded their time limits in a first run:
 These ran on a22e7add, beside the whole test suite. The only later change of the product refuses a reload after a restore.
 
 **Reproductions.** 248 of 266 scripts for the bugs of 0.4.0 and 0.6.0 passed. The stress cases, the five long ones, the guest's and the other cases were not run again.
-Sixteen of the others are in the table above, with the same verdict; `capped_user_blocks_renames`, `capped_user_blocks_reload`, `snapshot_mount_reveals_top_attributes` and
+Of the 18 that did not pass, 16 are in the table above, with the same verdict; `capped_user_blocks_renames`, `capped_user_blocks_reload`, `snapshot_mount_reveals_top_attributes` and
 `fsck_rereads_every_version` now pass. `old_backup_command_during_growth` lacked its binary of 0.5.0. `sqlite_wal_read_only_user_is_stale` exceeded its limit of 50 s once,
 and then passed three times in 43 to 44 s. It takes 44 s on 0.6.0 too.
 
